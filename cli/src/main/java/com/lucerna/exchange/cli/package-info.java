@@ -1,0 +1,5 @@
+/** The lucerna command. */
+@NullMarked
+package com.lucerna.exchange.cli;
+
+import org.jspecify.annotations.NullMarked;

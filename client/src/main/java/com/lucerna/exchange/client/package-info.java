@@ -1,0 +1,5 @@
+/** The Java SDK. */
+@NullMarked
+package com.lucerna.exchange.client;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The gateway server. */
+@NullMarked
+package com.lucerna.exchange.gateway;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>lucerna-storage</artifactId>
+  <description>Log segments and snapshot files</description>
+  <dependencies>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-consensus</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+  </dependencies>
+</project>

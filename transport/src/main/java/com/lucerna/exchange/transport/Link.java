@@ -1,0 +1,32 @@
+package com.lucerna.exchange.transport;
+
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a {@link Network}, used only by that network's thread. */
+public interface Link {
+    /** Copies one frame's payload into the output buffer. Does nothing unless the link is open. */
+    void send(DirectBuffer buffer, int offset, int length);
+
+    /** Writes all frames sent since the last flush with as few system calls as possible. Free if there are none. */
+    void flush();
+
+    /** Returns the bytes sent but not yet accepted by the socket. The sender uses it to bound the queue. */
+    long getQueuedBytes();
+
+    /** Stops or resumes the delivery of frames, which applies TCP backpressure to the peer. */
+    void setReadEnabled(boolean isEnabled);
+
+    boolean isOpen();
+
+    /** Returns the identity in the peer's certificate. Valid from {@code onOpen}. */
+    PeerIdentity getPeer();
+
+    void setAttachment(@Nullable Object attachment);
+
+    @Nullable
+    Object getAttachment();
+
+    /** Flushes what the socket accepts, and closes. No further frame is delivered; {@code onClose} follows. */
+    void close();
+}

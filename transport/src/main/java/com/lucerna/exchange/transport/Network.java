@@ -1,0 +1,24 @@
+package com.lucerna.exchange.transport;
+
+import java.net.InetSocketAddress;
+
+/**
+ * Framed, ordered, authenticated connections for one thread. Listeners are called only from {@link #poll()}, never
+ * from inside another call. A frame on the wire is a little-endian uint32 payload length followed by the payload.
+ */
+public interface Network extends AutoCloseable {
+    /** Accepts connections on {@code address}. Throws if it cannot be bound. */
+    void listen(InetSocketAddress address, LinkKind kind, LinkListener listener);
+
+    /**
+     * Starts a connection. The listener gets {@code onOpen} once it is authenticated, and exactly one {@code onClose}
+     * whether or not it opened.
+     */
+    Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener);
+
+    /** Delivers waiting events without blocking, and returns their count. */
+    int poll();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,21 @@
+package com.lucerna.exchange.transport;
+
+/**
+ * The subject of a certificate.
+ *
+ * @param generation the cluster generation of an operator, otherwise 0
+ * @param id the operator's or gateway's index in the configuration, otherwise 0
+ */
+public record PeerIdentity(Role role, int generation, int id) {
+    /** The peer of a {@link LinkKind#CLIENT} link, as the gateway sees it. */
+    public static final PeerIdentity ANONYMOUS = new PeerIdentity(Role.CLIENT, 0, 0);
+
+    /** What the holder of a certificate may do. */
+    public enum Role {
+        OPERATOR,
+        GATEWAY,
+        REGISTRY,
+        ADMINISTRATOR,
+        CLIENT
+    }
+}

@@ -1,0 +1,5 @@
+/** Framed TLS links and the duty-cycle runner. */
+@NullMarked
+package com.lucerna.exchange.transport;
+
+import org.jspecify.annotations.NullMarked;
