@@ -1,0 +1,97 @@
+package com.lucerna.exchange.engine;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The exchange's deterministic state machine; {@link Engines} creates and restores one. Outputs and state depend only on
+ * the genesis, the batches and the rules version of each batch.
+ *
+ * <p>One thread at a time (the matching thread) may call the methods, except {@link #maintainMemory()}. The state is off
+ * the heap, so every engine must be closed.
+ */
+public interface Engine extends AutoCloseable {
+    /** The value of {@link #getNextDeadlineMs()} when no timer is armed. */
+    long NO_DEADLINE = Long.MAX_VALUE;
+
+    /** The upper bound of the length of a query's reply, in bytes. */
+    int MAX_REPLY_LENGTH = 65_000;
+
+    /**
+     * Executes one batch and one bounded slice of pending work, and appends the output records to {@code output}. No
+     * content of {@code inputs}, malformed bytes included, causes an exception.
+     *
+     * @param position the input position of this batch
+     * @param timeMs the log time in Unix milliseconds; a time before the previous batch's counts as the previous batch's
+     * @param inputs holds a message list of {@code length} bytes (possibly 0) at {@code offset}
+     */
+    void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output);
+
+    /**
+     * Answers the query message of {@code length} bytes at {@code offset} on behalf of {@code accountId}. It changes no
+     * replicated state. A malformed query gets an error reply.
+     *
+     * @param reply receives exactly one SBE message, header included and with no length prefix, at {@code replyOffset};
+     *     it must be expandable or have {@link #MAX_REPLY_LENGTH} bytes of space
+     * @return the length of the reply in bytes
+     */
+    int query(int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset);
+
+    /** Returns the version of the rules that the next batch runs under. */
+    int getRulesVersion();
+
+    /**
+     * Selects the rules for the following batches. The version is not part of the engine's snapshot.
+     *
+     * @throws IllegalArgumentException unless {@link RulesVersion#isSupported(int)}
+     */
+    void setRulesVersion(int rulesVersion);
+
+    /** Returns whether an empty batch would advance sliced work, such as a mass cancel or a liquidation scan. */
+    boolean hasPendingWork();
+
+    /** Returns the earliest log time at which an empty batch fires a timer, or {@link #NO_DEADLINE}. */
+    long getNextDeadlineMs();
+
+    /** Returns the log time of the last batch, or 0 before the first. */
+    long getTimeMs();
+
+    /** Returns the number of the last credited deposit, or 0 before the first. */
+    long getDepositCursor();
+
+    /** Returns the epoch schedule: the genesis's until the administrator replaces it. */
+    EpochSchedule getEpochSchedule();
+
+    /** Returns the constants that the exchange was created with. */
+    Genesis getGenesis();
+
+    /** Returns the bytes of live records and index entries, without unused capacity. */
+    long getStateBytes();
+
+    /** Returns the number of orders that rest in all books. */
+    long getRestingOrderCount();
+
+    /**
+     * Switches to copy-on-write, in microseconds, and returns the state as of this call. Call it between batches.
+     *
+     * @throws IllegalStateException if {@link #isFrozen()}
+     */
+    FrozenState freeze();
+
+    /** Returns whether the view that {@link #freeze()} last returned is still open. */
+    boolean isFrozen();
+
+    /**
+     * Faults in a bounded amount (a few MiB) of the memory that the matching thread is about to use, so that it takes no
+     * page fault. One thread other than the matching thread should call it every millisecond or so, and again at once
+     * while it returns a positive value. It changes no state, and calling it is optional. After {@link #close()} it does
+     * nothing.
+     *
+     * @return the number of memory ranges that were prepared
+     */
+    int maintainMemory();
+
+    /** Frees the memory. An open {@link FrozenState} stays valid, and then closing it frees the memory. Idempotent. */
+    @Override
+    void close();
+}

@@ -1,0 +1,32 @@
+package com.lucerna.exchange.engine;
+
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * The engine's state at one batch boundary. One thread at a time, usually not the matching thread, walks it while the
+ * engine goes on. The chunks are canonical: equal states give equal bytes, whatever the memory layout and whether the
+ * engine was restored or replayed. Until {@link #close()} the engine copies what it overwrites.
+ */
+public interface FrozenState extends AutoCloseable {
+    /** The upper bound of a chunk's length in bytes. */
+    int MAX_CHUNK_LENGTH = 1 << 20;
+
+    /**
+     * Encodes the next chunk, in about a millisecond.
+     *
+     * @param target must be expandable or have {@link #MAX_CHUNK_LENGTH} bytes of space at {@code offset}
+     * @return the chunk's length in bytes, or 0 after the last chunk
+     */
+    int encodeNextChunk(MutableDirectBuffer target, int offset);
+
+    /**
+     * Returns the totals that the walk accumulated.
+     *
+     * @throws IllegalStateException until {@link #encodeNextChunk} has returned 0
+     */
+    StateAudit getAudit();
+
+    /** Ends copy-on-write; it may come before the last chunk. Idempotent. */
+    @Override
+    void close();
+}
