@@ -1,0 +1,26 @@
+package com.lucerna.exchange.consensus;
+
+/** The kind of a log entry. An application skips every kind except {@link #APPLICATION}. */
+public enum EntryType {
+    /** A payload given to {@link RaftNode#propose}. */
+    APPLICATION,
+    /** The first entry of a leader's term; its payload is empty. */
+    TERM_START,
+    /** Admits one incarnation of a recovering node as a voter. */
+    REJOIN;
+
+    private static final EntryType[] VALUES = values();
+
+    /** Returns the stable code of this type in files and messages. New types go at the end. */
+    @SuppressWarnings("EnumOrdinal")
+    public int getCode() {
+        return ordinal();
+    }
+
+    public static EntryType fromCode(int code) {
+        if (code < 0 || code >= VALUES.length) {
+            throw new IllegalArgumentException("unknown entry type: code=" + code);
+        }
+        return VALUES[code];
+    }
+}

@@ -1,0 +1,26 @@
+package com.lucerna.exchange.consensus;
+
+/** Events of a {@link RaftNode}. A callback may call the node's getters, but no method that changes it. */
+public interface RaftListener {
+    /** Reports a change of role, term or known leader ({@link RaftNode#NO_NODE} if none is known). */
+    default void onRoleChange(RaftRole role, long term, int leaderId) {}
+
+    /**
+     * Asks every connected witness (gateway shard) to adopt {@code term}, drop unreleased outputs verified in lower
+     * terms and report its watermark to {@link RaftNode#onWitnessReport}. Repeated until recovery ends.
+     */
+    default void onWitnessQuery(long term) {}
+
+    /**
+     * Reports the end of recovery. {@code isUnconfirmed} means that it timed out with only a majority's answers, so a
+     * rollback of this disk could have gone undetected; raise an alarm.
+     */
+    default void onRecovered(boolean isUnconfirmed) {}
+
+    /**
+     * Reports that the entries from {@code firstRemovedIndex}, which this node had reported committed, were replaced,
+     * and the commit index moved back. It happens only after another node's disk lost synced writes, and to entries that
+     * no witness released. The application must rebuild its state from a snapshot before that index.
+     */
+    void onCommitRevoked(long firstRemovedIndex);
+}

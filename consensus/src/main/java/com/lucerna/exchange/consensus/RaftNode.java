@@ -1,0 +1,107 @@
+package com.lucerna.exchange.consensus;
+
+import org.agrona.DirectBuffer;
+
+/**
+ * One Raft node without I/O or threads, created by {@code new RaftCore(config, log, transport, listener, nanoClock,
+ * epochClock, random)}. If the application starts from a snapshot, it calls {@link #onSnapshotInstalled} first.
+ *
+ * <p>A duty cycle is: deliver messages, {@link #propose}, {@link #poll}, flush the links, then read the entries up to
+ * {@link #getCommitIndex} with a {@link LogReader} of the log. The application reads and prunes the log directly and
+ * changes it in no other way.
+ */
+public interface RaftNode {
+    int NO_NODE = -1;
+
+    /** Returned by {@link #propose} if the entry was not appended. */
+    long NOT_APPENDED = -1;
+
+    /** Every message starts with the SBE header (uint8 blockLength, templateId, schemaId, version) with this id. */
+    int SCHEMA_ID = 9;
+
+    /**
+     * Handles a message from an authenticated peer.
+     *
+     * @throws IllegalArgumentException if it is malformed; the caller closes the link
+     */
+    void onMessage(int peerId, DirectBuffer buffer, int offset, int length);
+
+    /** Reports that messages to {@code peerId} can be sent again, so that retransmission starts at once. */
+    void onLinkOpened(int peerId);
+
+    /** Reports a closed link. If the peer is the leader, a pre-vote starts without the election timeout. */
+    void onLinkClosed(int peerId);
+
+    /**
+     * Runs timers, observes the log's durable index, and sends new entries and acknowledgments. Call it in every duty
+     * cycle: after messages, proposals and syncs, and at least every few milliseconds. Returns the amount of work done.
+     */
+    int poll();
+
+    /**
+     * Appends an application entry in the current term and returns its index. Returns {@link #NOT_APPENDED} unless
+     * {@link #canPropose()}, or if the log is full.
+     */
+    long propose(DirectBuffer payload, int offset, int length);
+
+    /** Returns whether this node leads, has appended its term's first entry and is not transferring leadership. */
+    boolean canPropose();
+
+    /** Returns the highest index known to be durable on a majority. It may exceed this node's durable index. */
+    long getCommitIndex();
+
+    RaftRole getRole();
+
+    long getTerm();
+
+    /** Returns the leader of the current term, or {@link #NO_NODE}. */
+    int getLeaderId();
+
+    /** Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. */
+    long getTermStartIndex();
+
+    /** On the leader, returns the highest index known to be durable on {@code peerId}; otherwise 0. */
+    long getMatchIndex(int peerId);
+
+    /** On the leader, returns whether the latest incarnation of {@code peerId} has reported that it is recovered. */
+    boolean isVoter(int peerId);
+
+    /** Returns the random id of this start of the node. */
+    long getIncarnation();
+
+    RecoveryState getRecoveryState();
+
+    /** Until this is true the application must not sign, report output hashes or answer clients. */
+    default boolean isRecovered() {
+        return getRecoveryState() == RecoveryState.RECOVERED;
+    }
+
+    /**
+     * Handles a witness's answer to {@link RaftListener#onWitnessQuery}. Also call it whenever a witness reports an
+     * adopted term above {@link #getTerm()}, because that witness ignores the leaders of lower terms.
+     *
+     * @param watermarkTerm the term of the entry at {@code watermarkIndex}, the highest whose outputs it has released
+     */
+    void onWitnessReport(int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex);
+
+    /**
+     * Returns 0, or, if the leader has pruned entries that this node lacks, the lowest index of a snapshot that lets
+     * it continue. The application fetches one and calls {@link #onSnapshotInstalled}.
+     */
+    long getRequiredSnapshotIndex();
+
+    /**
+     * Reports a durable snapshot of committed state. The commit index rises to {@code index}, and the log is reset
+     * unless it holds that entry or starts after it.
+     */
+    void onSnapshotInstalled(long index, long term);
+
+    /**
+     * On the leader, stops proposals and hands over to {@code peerId} or, for {@link #NO_NODE}, to the most up-to-date
+     * voter. If that takes over an election timeout, proposals resume.
+     */
+    void transferLeadership(int peerId);
+
+    /** While false, the node gives up leadership and starts no election. It still replicates and votes. */
+    void setElectable(boolean isElectable);
+}
