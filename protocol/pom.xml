@@ -4,6 +4,7 @@
   <parent><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>lucerna-protocol</artifactId>
   <description>SBE schemas, framing and result codes</description>
+  <properties><sbe.schemas>trading.xml input.xml session.xml link.xml</sbe.schemas></properties>
   <dependencies>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>

@@ -1,0 +1,56 @@
+package com.lucerna.exchange.protocol;
+
+import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.agrona.DirectBuffer;
+
+/**
+ * A client's credentials. The secret derives from a master secret that only gateways and the administrator hold, so
+ * the log and the snapshots contain none.
+ *
+ * @param secret 64 hexadecimal digits, whose ASCII bytes are the HMAC key
+ */
+public record ApiKey(int keyId, String secret) {
+    private static final String MAC_ALGORITHM = "HmacSHA256";
+
+    public static ApiKey derive(byte[] masterSecret, int keyId) {
+        byte[] input = ("lucerna-api-key-v1:" + keyId).getBytes(StandardCharsets.US_ASCII);
+        return new ApiKey(
+                keyId, HexFormat.of().formatHex(createMac(masterSecret).doFinal(input)));
+    }
+
+    /** Returns the HMAC-SHA256 of the concatenated {@code parts} under this key. */
+    public byte[] sign(byte[]... parts) {
+        Mac mac = createMac(secret.getBytes(StandardCharsets.US_ASCII));
+        for (byte[] part : parts) {
+            mac.update(part);
+        }
+        return mac.doFinal();
+    }
+
+    /** Returns the proof for the {@code Login} message at {@code messageOffset}, whose other fields are set. */
+    public byte[] computeLoginProof(byte[] challenge, DirectBuffer buffer, int messageOffset) {
+        byte[] fields = new byte[LoginDecoder.proofEncodingOffset()];
+        buffer.getBytes(messageOffset + Messages.HEADER_BYTES, fields);
+        return sign(challenge, fields);
+    }
+
+    private static Mac createMac(byte[] key) {
+        try {
+            Mac mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(new SecretKeySpec(key, MAC_ALGORITHM));
+            return mac;
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("cannot initialize algorithm=" + MAC_ALGORITHM, exception);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "ApiKey[keyId=" + keyId + "]";
+    }
+}

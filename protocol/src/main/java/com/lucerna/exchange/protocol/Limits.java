@@ -1,0 +1,24 @@
+package com.lucerna.exchange.protocol;
+
+/** Limits and reserved ids that clients, gateways and the engine share. */
+public final class Limits {
+    /** The most results that a session holds unconfirmed. */
+    public static final int SESSION_WINDOW_SIZE = 16_384;
+
+    public static final int MAX_COMMANDS_PER_FRAME = 256;
+    /** The longest message list in one {@code Requests} frame. */
+    public static final int MAX_COMMAND_LIST_BYTES = 32_000;
+
+    public static final int MAX_CLIENT_ORDER_ID_LENGTH = 36;
+    public static final int MAX_SHARDS_PER_GATEWAY = 16;
+
+    public static final int INSURANCE_ACCOUNT_ID = 0;
+    public static final int FEE_ACCOUNT_ID = 1;
+    /** The key with the admin and read scopes that exists from genesis, on the fee account. */
+    public static final int ADMIN_KEY_ID = 1;
+
+    /** Money is an integer count of 10^-6 of the quote currency. */
+    public static final int CASH_DECIMALS = 6;
+
+    private Limits() {}
+}

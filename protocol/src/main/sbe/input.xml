@@ -1,0 +1,89 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Inputs of the engine (100-119), which the log stores, and its outputs about sessions (120-129), on the GATEWAY
+     route. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+                   package="com.lucerna.exchange.protocol.sbe" id="2" version="1" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+  <types>
+    <enum name="IgnoreReason" encodingType="uint8">
+      <validValue name="STALE_CONNECTION">0</validValue>
+      <validValue name="OUT_OF_ORDER">1</validValue>
+      <validValue name="WINDOW_FULL">2</validValue>
+    </enum>
+    <enum name="SessionEndReason" encodingType="uint8">
+      <validValue name="SUPERSEDED">0</validValue>
+      <validValue name="KEY_REVOKED">1</validValue>
+      <validValue name="GATEWAY_LOST">2</validValue>
+    </enum>
+  </types>
+  <!-- Names the gateway shard that sent the inputs after it. Their GATEWAY outputs carry this key. -->
+  <sbe:message name="SourceInput" id="100">
+    <field name="shardId" id="1" type="uint16"/>
+  </sbe:message>
+  <!-- Accepted if connectionNumber exceeds that of the session, which starts a new connectionId. A repeat, with
+       equal connectionNumber and loginId, gets the same connectionId. loginId is chosen by the gateway, is unique,
+       and returns in the LoginOutput. -->
+  <sbe:message name="LoginInput" id="101">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="slot" id="2" type="uint16"/>
+    <field name="cancelOnDisconnect" id="3" type="Flag"/>
+    <field name="connectionNumber" id="4" type="int64"/>
+    <field name="loginId" id="5" type="int64"/>
+  </sbe:message>
+  <!-- commands is a message list with consecutive sequence numbers from firstSequence. The previous number forwarded
+       on this connection is firstSequence - 1 - skippedCount. Numbers up to the last one of the session are resends
+       and get their stored Result; the others execute only if that previous number is the last one of the session.
+       The client holds every result up to firstSequence - 1 - unconfirmedCount, and the engine discards those. After
+       expiresAtMs a request takes its number and gets EXPIRED. -->
+  <sbe:message name="RequestsInput" id="102">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="firstSequence" id="3" type="int64"/>
+    <field name="skippedCount" id="4" type="int32"/>
+    <field name="unconfirmedCount" id="5" type="uint16"/>
+    <field name="expiresAtMs" id="6" type="int64"/>
+    <data name="commands" id="7" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="DisconnectInput" id="103">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="isCleanLogout" id="3" type="Flag"/>
+  </sbe:message>
+  <!-- Logged by the leader, never by a gateway. Ignored unless depositNumber is the deposit cursor + 1; the first is
+       1. -->
+  <sbe:message name="DepositInput" id="104">
+    <field name="depositNumber" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="amount" id="3" type="int64"/>
+  </sbe:message>
+  <!-- Disconnects every session whose present connection is on this shard. Sent by a shard when it starts, and by
+       the leader when a shard stays unreachable. -->
+  <sbe:message name="ShardLostInput" id="105">
+    <field name="shardId" id="1" type="uint16"/>
+  </sbe:message>
+  <!-- connectionNumber is the highest that the session has seen. -->
+  <sbe:message name="LoginOutput" id="120">
+    <field name="loginId" id="1" type="int64"/>
+    <field name="status" id="2" type="LoginStatus"/>
+    <field name="scopes" id="3" type="Scopes"/>
+    <field name="sessionId" id="4" type="int32"/>
+    <field name="connectionId" id="5" type="int32"/>
+    <field name="accountId" id="6" type="int32"/>
+    <field name="requestsPerSecond" id="7" type="int32"/>
+    <field name="connectionNumber" id="8" type="int64"/>
+    <field name="lastSequence" id="9" type="int64"/>
+  </sbe:message>
+  <!-- A RequestsInput took no effect. After OUT_OF_ORDER the gateway resends from its first unanswered request. -->
+  <sbe:message name="RequestsIgnoredOutput" id="121">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="firstSequence" id="3" type="int64"/>
+    <field name="reason" id="4" type="IgnoreReason"/>
+  </sbe:message>
+  <!-- Sent to the shard of that connection. -->
+  <sbe:message name="SessionEndedOutput" id="122">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="reason" id="3" type="SessionEndReason"/>
+  </sbe:message>
+</sbe:messageSchema>

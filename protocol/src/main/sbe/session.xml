@@ -1,0 +1,137 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Frames between a client and a gateway (130-169). A frame is a uint32 length and one message. Result, the market
+     and account events, and DepthReply (the conflated feed) are frames too, unchanged. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+                   package="com.lucerna.exchange.protocol.sbe" id="3" version="1" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+  <types>
+    <enum name="RefusalReason" encodingType="uint8">
+      <validValue name="NO_MAJORITY">0</validValue>
+      <validValue name="OVERLOADED">1</validValue>
+      <validValue name="RATE_LIMITED">2</validValue>
+      <validValue name="DISK_FULL">3</validValue>
+    </enum>
+    <enum name="CloseReason" encodingType="uint8">
+      <validValue name="PROTOCOL_ERROR">0</validValue>
+      <validValue name="SUPERSEDED">1</validValue>
+      <validValue name="KEY_REVOKED">2</validValue>
+      <validValue name="SLOW_READER">3</validValue>
+      <validValue name="IDLE_TIMEOUT">4</validValue>
+      <validValue name="LOGGED_OUT">5</validValue>
+      <validValue name="SESSION_LOST">6</validValue>
+    </enum>
+    <!-- FILLS needs the admin scope. -->
+    <enum name="FeedKind" encodingType="uint8">
+      <validValue name="MARKET">1</validValue>
+      <validValue name="ACCOUNT">2</validValue>
+      <validValue name="FILLS">3</validValue>
+      <validValue name="DEPTH">4</validValue>
+    </enum>
+    <enum name="SubscriptionStatus" encodingType="uint8">
+      <validValue name="ACTIVE">0</validValue>
+      <validValue name="GAP">1</validValue>
+      <validValue name="REJECTED">2</validValue>
+    </enum>
+  </types>
+
+  <!-- ===== Client to gateway ===== -->
+  <!-- A session is (keyId, slot). connectionNumber must exceed that of each earlier login of the session; Unix
+       microseconds serve. proof is HMAC-SHA256, keyed by the ASCII secret, of the challenge followed by the 15 bytes
+       of the fields before proof. -->
+  <sbe:message name="Login" id="130">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="slot" id="2" type="uint16"/>
+    <field name="cancelOnDisconnect" id="3" type="Flag"/>
+    <field name="connectionNumber" id="4" type="int64"/>
+    <field name="proof" id="5" type="Bytes32"/>
+  </sbe:message>
+  <!-- commands is a message list of at most 256 commands, numbered from firstSequence; numbers increase strictly on
+       a connection. The client holds the outcome of every number up to confirmedSequence, and sends no number over
+       confirmedSequence + windowSize. -->
+  <sbe:message name="Requests" id="131">
+    <field name="firstSequence" id="1" type="int64"/>
+    <field name="confirmedSequence" id="2" type="int64"/>
+    <field name="expiresAtMs" id="3" type="int64"/>
+    <data name="commands" id="4" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="Read" id="132">
+    <field name="readId" id="1" type="int64"/>
+    <data name="query" id="2" type="Bytes"/>
+  </sbe:message>
+  <!-- fromSequence is the first event expected; 0 starts with the next one. levelCount and intervalMs apply to
+       DEPTH. A repeat replaces the subscription. -->
+  <sbe:message name="Subscribe" id="133">
+    <field name="feed" id="1" type="FeedKind"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="fromSequence" id="3" type="int64"/>
+    <field name="levelCount" id="4" type="uint16"/>
+    <field name="intervalMs" id="5" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Unsubscribe" id="134">
+    <field name="feed" id="1" type="FeedKind"/>
+    <field name="marketId" id="2" type="uint16"/>
+  </sbe:message>
+  <!-- Ends the connection without cancel-on-disconnect. -->
+  <sbe:message name="Logout" id="135">
+  </sbe:message>
+  <!-- Either side sends one after 5 s without sending, and may close after 15 s without receiving. timeMs is the log
+       time as the gateway knows it, and 0 from a client. -->
+  <sbe:message name="Heartbeat" id="136">
+    <field name="timeMs" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Gateway to client ===== -->
+  <!-- The first frame of a connection. -->
+  <sbe:message name="Hello" id="150">
+    <field name="gatewayIndex" id="1" type="uint16"/>
+    <field name="challenge" id="2" type="Bytes32"/>
+  </sbe:message>
+  <!-- lastSequence is the last executed number of the session, and timeMs the log time. Unless ACCEPTED, the
+       connection closes; with STALE_CONNECTION, connectionNumber is the number to exceed. -->
+  <sbe:message name="LoginReply" id="151">
+    <field name="status" id="1" type="LoginStatus"/>
+    <field name="scopes" id="2" type="Scopes"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="windowSize" id="4" type="int32"/>
+    <field name="connectionNumber" id="5" type="int64"/>
+    <field name="lastSequence" id="6" type="int64"/>
+    <field name="timeMs" id="7" type="int64"/>
+  </sbe:message>
+  <!-- These requests never take effect. -->
+  <sbe:message name="Refused" id="152">
+    <field name="firstSequence" id="1" type="int64"/>
+    <field name="count" id="2" type="uint16"/>
+    <field name="reason" id="3" type="RefusalReason"/>
+    <field name="retryAfterMs" id="4" type="int32"/>
+  </sbe:message>
+  <!-- These requests were in flight when the majority was lost. A Result for each follows when it returns. -->
+  <sbe:message name="OutcomeUnknown" id="153">
+    <field name="firstSequence" id="1" type="int64"/>
+    <field name="count" id="2" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="ReadReply" id="154">
+    <field name="readId" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <data name="reply" id="3" type="LongBytes"/>
+  </sbe:message>
+  <sbe:message name="ReadRefused" id="155">
+    <field name="readId" id="1" type="int64"/>
+    <field name="reason" id="2" type="RefusalReason"/>
+  </sbe:message>
+  <!-- Precedes the events of a subscription. GAP, at any time, means that events before nextSequence are no longer
+       available: the stream continues from nextSequence and the client reads a snapshot. nextSequence 0 means that
+       the next event names it. -->
+  <sbe:message name="SubscriptionReply" id="156">
+    <field name="feed" id="1" type="FeedKind"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="status" id="3" type="SubscriptionStatus"/>
+    <field name="nextSequence" id="4" type="int64"/>
+  </sbe:message>
+  <!-- The gateway will stop. The client logs in at another gateway, then closes this connection. -->
+  <sbe:message name="Draining" id="157">
+  </sbe:message>
+  <sbe:message name="Closing" id="158">
+    <field name="reason" id="1" type="CloseReason"/>
+    <data name="message" id="2" type="ShortText"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,510 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Commands, results, events, queries and replies. Money is int64 with 6 decimals; prices are ticks; sizes are
+     lots; rates are parts per million (Ppm) or per billion (Ppb); times are log time in Unix milliseconds. Markets
+     are numbered from 1. docs/trading-rules.md defines the behaviour. -->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
+                   package="com.lucerna.exchange.protocol.sbe" id="1" version="1" byteOrder="littleEndian">
+  <xi:include href="common-types.xml"/>
+  <types>
+    <enum name="Side" encodingType="uint8">
+      <validValue name="BUY">0</validValue>
+      <validValue name="SELL">1</validValue>
+    </enum>
+    <enum name="SideFilter" encodingType="uint8">
+      <validValue name="BOTH">0</validValue>
+      <validValue name="BUY">1</validValue>
+      <validValue name="SELL">2</validValue>
+    </enum>
+    <enum name="TimeInForce" encodingType="uint8">
+      <validValue name="GTC">0</validValue>
+      <validValue name="IOC">1</validValue>
+      <validValue name="FOK">2</validValue>
+      <validValue name="GTD">3</validValue>
+    </enum>
+    <set name="OrderFlags" encodingType="uint8">
+      <choice name="postOnly">0</choice>
+      <choice name="reduceOnly">1</choice>
+      <choice name="market">2</choice>
+    </set>
+    <enum name="SelfTradeMode" encodingType="uint8">
+      <validValue name="CANCEL_MAKER">0</validValue>
+      <validValue name="CANCEL_TAKER">1</validValue>
+      <validValue name="CANCEL_BOTH">2</validValue>
+    </enum>
+    <enum name="TriggerKind" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="MARK_AT_OR_ABOVE">1</validValue>
+      <validValue name="MARK_AT_OR_BELOW">2</validValue>
+    </enum>
+    <enum name="OrderStatus" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="OPEN">1</validValue>
+      <validValue name="FILLED">2</validValue>
+      <validValue name="CANCELLED">3</validValue>
+      <validValue name="UNTRIGGERED">4</validValue>
+    </enum>
+    <enum name="MarketMode" encodingType="uint8">
+      <validValue name="OPEN">0</validValue>
+      <validValue name="POST_ONLY">1</validValue>
+      <validValue name="CANCEL_ONLY">2</validValue>
+      <validValue name="HALTED">3</validValue>
+    </enum>
+    <!-- NOT_EXECUTED answers a resent sequence number that the session skipped: it never took effect and never will.
+         RESULT_DISCARDED answers one whose result the client had confirmed. -->
+    <enum name="ResultCode" encodingType="uint8">
+      <validValue name="OK">0</validValue>
+      <validValue name="MALFORMED">1</validValue>
+      <validValue name="NOT_PERMITTED">2</validValue>
+      <validValue name="EXPIRED">3</validValue>
+      <validValue name="NOT_EXECUTED">4</validValue>
+      <validValue name="RESULT_DISCARDED">5</validValue>
+      <validValue name="UNKNOWN_MARKET">10</validValue>
+      <validValue name="MARKET_MODE">11</validValue>
+      <validValue name="INVALID_PRICE">12</validValue>
+      <validValue name="INVALID_QUANTITY">13</validValue>
+      <validValue name="PRICE_BAND">14</validValue>
+      <validValue name="LIMIT_EXCEEDED">15</validValue>
+      <validValue name="INSUFFICIENT_MARGIN">16</validValue>
+      <validValue name="POST_ONLY_WOULD_CROSS">17</validValue>
+      <validValue name="REDUCE_ONLY_WOULD_INCREASE">18</validValue>
+      <validValue name="FILL_OR_KILL_UNFILLED">19</validValue>
+      <validValue name="ORDER_NOT_OPEN">20</validValue>
+      <validValue name="DUPLICATE_CLIENT_ORDER_ID">21</validValue>
+      <validValue name="INVALID_CLIENT_ORDER_ID">22</validValue>
+      <validValue name="INVALID_EXPIRY">23</validValue>
+      <validValue name="INVALID_TRIGGER">24</validValue>
+      <validValue name="NO_MARK_PRICE">25</validValue>
+      <validValue name="IN_LIQUIDATION">26</validValue>
+      <validValue name="INVALID_AMOUNT">40</validValue>
+      <validValue name="INSUFFICIENT_FUNDS">41</validValue>
+      <validValue name="WITHDRAWALS_PAUSED">42</validValue>
+      <validValue name="UNKNOWN_ACCOUNT">43</validValue>
+      <validValue name="BAD_SIGNATURE">60</validValue>
+      <validValue name="STALE_ADMIN_SEQUENCE">61</validValue>
+      <validValue name="INVALID_PARAMETER">62</validValue>
+      <validValue name="ALREADY_EXISTS">63</validValue>
+      <validValue name="UNKNOWN_KEY">64</validValue>
+    </enum>
+    <enum name="OrderReason" encodingType="uint8">
+      <validValue name="PLACED">0</validValue>
+      <validValue name="AMENDED">1</validValue>
+      <validValue name="TRADED">2</validValue>
+      <validValue name="TRIGGERED">3</validValue>
+      <validValue name="CANCEL_REQUESTED">4</validValue>
+      <validValue name="MASS_CANCEL">5</validValue>
+      <validValue name="UNFILLED_REMAINDER">6</validValue>
+      <validValue name="SELF_TRADE">7</validValue>
+      <validValue name="REDUCE_ONLY">8</validValue>
+      <validValue name="MARGIN">9</validValue>
+      <validValue name="EXPIRED">10</validValue>
+      <validValue name="DEAD_MAN_SWITCH">11</validValue>
+      <validValue name="DISCONNECT">12</validValue>
+      <validValue name="LIQUIDATION">13</validValue>
+      <validValue name="TRIGGER_REJECTED">14</validValue>
+    </enum>
+    <enum name="FillKind" encodingType="uint8">
+      <validValue name="MAKER">0</validValue>
+      <validValue name="TAKER">1</validValue>
+      <validValue name="LIQUIDATION">2</validValue>
+      <validValue name="DELEVERAGE">3</validValue>
+    </enum>
+    <enum name="BalanceReason" encodingType="uint8">
+      <validValue name="DEPOSIT">0</validValue>
+      <validValue name="WITHDRAWAL">1</validValue>
+      <validValue name="FUNDING">2</validValue>
+      <validValue name="LIQUIDATION_PENALTY">3</validValue>
+      <validValue name="INSURANCE">4</validValue>
+    </enum>
+    <enum name="BookAction" encodingType="uint8">
+      <validValue name="ADD">0</validValue>
+      <validValue name="REDUCE">1</validValue>
+      <validValue name="REMOVE">2</validValue>
+    </enum>
+  </types>
+
+  <!-- ===== Commands (1-19). Each takes one session sequence number and gets one Result ===== -->
+  <!-- clientOrderId is optional, at most 36 characters. A market order ignores priceTicks. -->
+  <sbe:message name="PlaceOrder" id="1">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="side" id="2" type="Side"/>
+    <field name="timeInForce" id="3" type="TimeInForce"/>
+    <field name="flags" id="4" type="OrderFlags"/>
+    <field name="selfTrade" id="5" type="SelfTradeMode"/>
+    <field name="priceTicks" id="6" type="int64"/>
+    <field name="quantityLots" id="7" type="int64"/>
+    <data name="clientOrderId" id="8" type="ShortText"/>
+  </sbe:message>
+  <!-- PlaceOrder with a trigger (stop or take-profit), a good-till-date expiry, or both. -->
+  <sbe:message name="PlaceConditionalOrder" id="2">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="side" id="2" type="Side"/>
+    <field name="timeInForce" id="3" type="TimeInForce"/>
+    <field name="flags" id="4" type="OrderFlags"/>
+    <field name="selfTrade" id="5" type="SelfTradeMode"/>
+    <field name="priceTicks" id="6" type="int64"/>
+    <field name="quantityLots" id="7" type="int64"/>
+    <field name="triggerKind" id="8" type="TriggerKind"/>
+    <field name="triggerPriceTicks" id="9" type="int64"/>
+    <field name="expireTimeMs" id="10" type="int64"/>
+    <data name="clientOrderId" id="11" type="ShortText"/>
+  </sbe:message>
+  <!-- orderId 0 selects the order by clientOrderId, here and in AmendOrder and OrderQuery. -->
+  <sbe:message name="CancelOrder" id="3">
+    <field name="orderId" id="1" type="int64"/>
+    <data name="clientOrderId" id="2" type="ShortText"/>
+  </sbe:message>
+  <!-- quantityLots is the new total, fills included. A priceTicks or quantityLots of 0 keeps the present value. -->
+  <sbe:message name="AmendOrder" id="4">
+    <field name="orderId" id="1" type="int64"/>
+    <field name="priceTicks" id="2" type="int64"/>
+    <field name="quantityLots" id="3" type="int64"/>
+    <data name="clientOrderId" id="4" type="ShortText"/>
+  </sbe:message>
+  <!-- marketId 0 means all markets. -->
+  <sbe:message name="MassCancel" id="5">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="side" id="2" type="SideFilter"/>
+  </sbe:message>
+  <!-- timeoutMs 0 disarms it. marketId 0 means all markets. -->
+  <sbe:message name="SetDeadManSwitch" id="6">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="timeoutMs" id="2" type="int64"/>
+  </sbe:message>
+  <!-- The Result value is the lifetime withdrawn total. -->
+  <sbe:message name="Withdraw" id="7">
+    <field name="amount" id="1" type="int64"/>
+  </sbe:message>
+  <!-- Needs the oracle scope. Each oracle key is one source. -->
+  <sbe:message name="ReportPrices" id="8">
+    <group name="prices" id="1">
+      <field name="marketId" id="2" type="uint16"/>
+      <field name="priceTicks" id="3" type="int64"/>
+    </group>
+  </sbe:message>
+  <!-- Needs the admin scope. commands is a message list of administration commands, executed in order until one
+       fails; the Result value counts those executed. The Ed25519 signature covers the bytes of AdminSignatureInput.
+       adminSequence must exceed that of every earlier Administer. -->
+  <sbe:message name="Administer" id="9">
+    <field name="adminSequence" id="1" type="int64"/>
+    <field name="signature" id="2" type="Signature"/>
+    <data name="commands" id="3" type="Bytes"/>
+  </sbe:message>
+
+  <!-- ===== Administration commands (20-39) ===== -->
+  <!-- Creates the account or changes its limits; 0 selects a default. A deposit also creates its account. Gateways
+       enforce requestsPerSecond. -->
+  <sbe:message name="SetAccount" id="20">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="maxOpenOrders" id="2" type="int32"/>
+    <field name="requestsPerSecond" id="3" type="int32"/>
+  </sbe:message>
+  <!-- A keyId is never reused. -->
+  <sbe:message name="IssueKey" id="21">
+    <field name="keyId" id="1" type="int32"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="scopes" id="3" type="Scopes"/>
+  </sbe:message>
+  <!-- Ends the sessions of the key. -->
+  <sbe:message name="RevokeKey" id="22">
+    <field name="keyId" id="1" type="int32"/>
+  </sbe:message>
+  <!-- Lists a market or changes its parameters. One lot at a price of one tick is worth tickSizeNanos * lotSizeNanos
+       / 10^12 cash units, which must be a positive integer; neither size can change. The first tier starts at 0. -->
+  <sbe:message name="SetMarket" id="23">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="symbol" id="2" type="Symbol"/>
+    <field name="tickSizeNanos" id="3" type="int64"/>
+    <field name="lotSizeNanos" id="4" type="int64"/>
+    <field name="makerFeePpm" id="5" type="int32"/>
+    <field name="takerFeePpm" id="6" type="int32"/>
+    <field name="priceBandPpm" id="7" type="int32"/>
+    <field name="liquidationSlippagePpm" id="8" type="int32"/>
+    <field name="liquidationPenaltyPpm" id="9" type="int32"/>
+    <field name="maxFundingRatePpm" id="10" type="int32"/>
+    <field name="fundingIntervalMs" id="11" type="int64"/>
+    <field name="indexTimeoutMs" id="12" type="int64"/>
+    <field name="impactNotional" id="13" type="int64"/>
+    <field name="maxOrderLots" id="14" type="int64"/>
+    <field name="maxPositionLots" id="15" type="int64"/>
+    <group name="tiers" id="16">
+      <field name="minNotional" id="17" type="int64"/>
+      <field name="initialMarginPpm" id="18" type="int32"/>
+    </group>
+  </sbe:message>
+  <!-- marketId 0 means all markets. -->
+  <sbe:message name="SetMarketMode" id="24">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="mode" id="2" type="MarketMode"/>
+  </sbe:message>
+  <!-- Epochs end at anchorTimeMs + n * epochLengthMs, for each n >= 0. -->
+  <sbe:message name="SetEpochSchedule" id="25">
+    <field name="anchorTimeMs" id="1" type="int64"/>
+    <field name="epochLengthMs" id="2" type="int64"/>
+  </sbe:message>
+  <!-- Settles funding now at this rate. marketId 0 means all markets. -->
+  <sbe:message name="SettleFunding" id="26">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="ratePpb" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SetWithdrawalsPaused" id="27">
+    <field name="isPaused" id="1" type="Flag"/>
+  </sbe:message>
+
+  <!-- ===== Result (40), on the GATEWAY route ===== -->
+  <!-- position is the input position of the batch that first executed the request. For an order, value is its filled
+       notional. A resend gets the same Result under the present connectionId. -->
+  <sbe:message name="Result" id="40">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="sequence" id="3" type="int64"/>
+    <field name="position" id="4" type="int64"/>
+    <field name="code" id="5" type="ResultCode"/>
+    <field name="status" id="6" type="OrderStatus"/>
+    <field name="orderId" id="7" type="int64"/>
+    <field name="filledLots" id="8" type="int64"/>
+    <field name="remainingLots" id="9" type="int64"/>
+    <field name="value" id="10" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Market stream (50-59), on the MARKET route. sequence starts at 1 and has no gaps ===== -->
+  <!-- ADD puts the order at the back of its level, and its sequence is the priority of the order. If the order is in
+       the book already (an amend that loses priority), ADD moves it. remainingLots is absolute. -->
+  <sbe:message name="BookEvent" id="50">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="action" id="3" type="BookAction"/>
+    <field name="side" id="4" type="Side"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="priceTicks" id="6" type="int64"/>
+    <field name="remainingLots" id="7" type="int64"/>
+  </sbe:message>
+  <!-- Also reduces or removes the maker order. The sequence is the trade id. -->
+  <sbe:message name="TradeEvent" id="51">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="takerSide" id="3" type="Side"/>
+    <field name="kind" id="4" type="FillKind"/>
+    <field name="makerOrderId" id="5" type="int64"/>
+    <field name="takerOrderId" id="6" type="int64"/>
+    <field name="priceTicks" id="7" type="int64"/>
+    <field name="lots" id="8" type="int64"/>
+    <field name="makerRemainingLots" id="9" type="int64"/>
+    <field name="timeMs" id="10" type="int64"/>
+  </sbe:message>
+  <sbe:message name="PriceEvent" id="52">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="mode" id="3" type="MarketMode"/>
+    <field name="indexPriceTicks" id="4" type="int64"/>
+    <field name="markPriceTicks" id="5" type="int64"/>
+    <field name="timeMs" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="FundingEvent" id="53">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="ratePpb" id="3" type="int64"/>
+    <field name="indexPriceTicks" id="4" type="int64"/>
+    <field name="timeMs" id="5" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Account stream (60-69), on the ACCOUNT route. sequence starts at 1 and has no gaps ===== -->
+  <sbe:message name="OrderEvent" id="60">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="side" id="3" type="Side"/>
+    <field name="timeInForce" id="4" type="TimeInForce"/>
+    <field name="flags" id="5" type="OrderFlags"/>
+    <field name="status" id="6" type="OrderStatus"/>
+    <field name="reason" id="7" type="OrderReason"/>
+    <field name="orderId" id="8" type="int64"/>
+    <field name="priceTicks" id="9" type="int64"/>
+    <field name="quantityLots" id="10" type="int64"/>
+    <field name="filledLots" id="11" type="int64"/>
+    <data name="clientOrderId" id="12" type="ShortText"/>
+  </sbe:message>
+  <!-- positionLots, positionCost and cash are the values after the fill. -->
+  <sbe:message name="FillEvent" id="61">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="marketId" id="3" type="uint16"/>
+    <field name="side" id="4" type="Side"/>
+    <field name="kind" id="5" type="FillKind"/>
+    <field name="tradeId" id="6" type="int64"/>
+    <field name="orderId" id="7" type="int64"/>
+    <field name="priceTicks" id="8" type="int64"/>
+    <field name="lots" id="9" type="int64"/>
+    <field name="fee" id="10" type="int64"/>
+    <field name="realizedPnl" id="11" type="int64"/>
+    <field name="positionLots" id="12" type="int64"/>
+    <field name="positionCost" id="13" type="int64"/>
+    <field name="cash" id="14" type="int64"/>
+    <field name="timeMs" id="15" type="int64"/>
+  </sbe:message>
+  <sbe:message name="BalanceEvent" id="62">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="reason" id="3" type="BalanceReason"/>
+    <field name="amount" id="4" type="int64"/>
+    <field name="cash" id="5" type="int64"/>
+    <field name="timeMs" id="6" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Queries (70-79) and replies (80-99). A query changes nothing and gets one reply, or a QueryError ===== -->
+  <!-- Private queries (70-72) read the account of the session and are linearizable. -->
+  <sbe:message name="AccountQuery" id="70">
+  </sbe:message>
+  <!-- Open orders, at most 1,000 a page. marketId 0 means all markets. An empty cursor starts; the reply carries the
+       next one, empty at the end. -->
+  <sbe:message name="OrdersQuery" id="71">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="maxCount" id="2" type="uint16"/>
+    <data name="cursor" id="3" type="Bytes"/>
+  </sbe:message>
+  <!-- Answered by an OrdersReply with at most one order. -->
+  <sbe:message name="OrderQuery" id="72">
+    <field name="orderId" id="1" type="int64"/>
+    <data name="clientOrderId" id="2" type="ShortText"/>
+  </sbe:message>
+  <!-- marketId 0 means all markets. -->
+  <sbe:message name="MarketsQuery" id="73">
+    <field name="marketId" id="1" type="uint16"/>
+  </sbe:message>
+  <!-- The best levels of each side, at most 1,000. -->
+  <sbe:message name="DepthQuery" id="74">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="levelCount" id="2" type="uint16"/>
+  </sbe:message>
+  <!-- One page of the resting orders of a market, at most 1,000. The pages, overwritten by the stream from the
+       sequence of the first page, give the book. -->
+  <sbe:message name="BookQuery" id="75">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="maxCount" id="2" type="uint16"/>
+    <data name="cursor" id="3" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="ExchangeQuery" id="76">
+  </sbe:message>
+  <sbe:message name="QueryError" id="80">
+    <field name="code" id="1" type="ResultCode"/>
+  </sbe:message>
+  <!-- sequence is that of the last event of the account. lots and cost are negative for a short position. -->
+  <sbe:message name="AccountReply" id="81">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="cash" id="3" type="int64"/>
+    <field name="equity" id="4" type="int64"/>
+    <field name="initialMargin" id="5" type="int64"/>
+    <field name="maintenanceMargin" id="6" type="int64"/>
+    <field name="withdrawable" id="7" type="int64"/>
+    <field name="depositedTotal" id="8" type="int64"/>
+    <field name="withdrawnTotal" id="9" type="int64"/>
+    <field name="openOrderCount" id="10" type="int32"/>
+    <group name="positions" id="11">
+      <field name="marketId" id="12" type="uint16"/>
+      <field name="lots" id="13" type="int64"/>
+      <field name="cost" id="14" type="int64"/>
+      <field name="markPriceTicks" id="15" type="int64"/>
+      <field name="openBuyLots" id="16" type="int64"/>
+      <field name="openSellLots" id="17" type="int64"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="OrdersReply" id="82">
+    <field name="sequence" id="1" type="int64"/>
+    <group name="orders" id="2">
+      <field name="orderId" id="3" type="int64"/>
+      <field name="marketId" id="4" type="uint16"/>
+      <field name="side" id="5" type="Side"/>
+      <field name="timeInForce" id="6" type="TimeInForce"/>
+      <field name="flags" id="7" type="OrderFlags"/>
+      <field name="status" id="8" type="OrderStatus"/>
+      <field name="priceTicks" id="9" type="int64"/>
+      <field name="quantityLots" id="10" type="int64"/>
+      <field name="filledLots" id="11" type="int64"/>
+      <field name="filledNotional" id="12" type="int64"/>
+      <field name="triggerPriceTicks" id="13" type="int64"/>
+      <field name="expireTimeMs" id="14" type="int64"/>
+      <field name="createTimeMs" id="15" type="int64"/>
+      <data name="clientOrderId" id="16" type="ShortText"/>
+    </group>
+    <data name="cursor" id="18" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="MarketsReply" id="83">
+    <group name="markets" id="1">
+      <field name="marketId" id="2" type="uint16"/>
+      <field name="mode" id="3" type="MarketMode"/>
+      <field name="symbol" id="4" type="Symbol"/>
+      <field name="tickSizeNanos" id="5" type="int64"/>
+      <field name="lotSizeNanos" id="6" type="int64"/>
+      <field name="makerFeePpm" id="7" type="int32"/>
+      <field name="takerFeePpm" id="8" type="int32"/>
+      <field name="priceBandPpm" id="9" type="int32"/>
+      <field name="liquidationSlippagePpm" id="10" type="int32"/>
+      <field name="liquidationPenaltyPpm" id="11" type="int32"/>
+      <field name="maxFundingRatePpm" id="12" type="int32"/>
+      <field name="fundingIntervalMs" id="13" type="int64"/>
+      <field name="indexTimeoutMs" id="14" type="int64"/>
+      <field name="impactNotional" id="15" type="int64"/>
+      <field name="maxOrderLots" id="16" type="int64"/>
+      <field name="maxPositionLots" id="17" type="int64"/>
+      <field name="sequence" id="18" type="int64"/>
+      <field name="indexPriceTicks" id="19" type="int64"/>
+      <field name="markPriceTicks" id="20" type="int64"/>
+      <field name="lastPriceTicks" id="21" type="int64"/>
+      <field name="fundingRatePpb" id="22" type="int64"/>
+      <field name="nextFundingTimeMs" id="23" type="int64"/>
+      <field name="openInterestLots" id="24" type="int64"/>
+      <field name="restingOrderCount" id="25" type="int64"/>
+    </group>
+    <group name="tiers" id="27">
+      <field name="marketId" id="28" type="uint16"/>
+      <field name="minNotional" id="29" type="int64"/>
+      <field name="initialMarginPpm" id="30" type="int32"/>
+    </group>
+  </sbe:message>
+  <!-- The levels after the market event with this sequence, best first. -->
+  <sbe:message name="DepthReply" id="84">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <group name="bids" id="3">
+      <field name="priceTicks" id="4" type="int64"/>
+      <field name="lots" id="5" type="int64"/>
+    </group>
+    <group name="asks" id="7">
+      <field name="priceTicks" id="8" type="int64"/>
+      <field name="lots" id="9" type="int64"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="BookReply" id="85">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <group name="orders" id="3">
+      <field name="orderId" id="4" type="int64"/>
+      <field name="side" id="5" type="Side"/>
+      <field name="priceTicks" id="6" type="int64"/>
+      <field name="remainingLots" id="7" type="int64"/>
+      <field name="priority" id="8" type="int64"/>
+    </group>
+    <data name="cursor" id="10" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="ExchangeReply" id="86">
+    <field name="position" id="1" type="int64"/>
+    <field name="timeMs" id="2" type="int64"/>
+    <field name="rulesVersion" id="3" type="int32"/>
+    <field name="accountCount" id="4" type="int32"/>
+    <field name="maxAccountId" id="5" type="int32"/>
+    <field name="maxKeyId" id="6" type="int32"/>
+    <field name="sessionCount" id="7" type="int32"/>
+    <field name="restingOrderCount" id="8" type="int64"/>
+    <field name="stateBytes" id="9" type="int64"/>
+    <field name="depositCursor" id="10" type="int64"/>
+    <field name="depositedTotal" id="11" type="int64"/>
+    <field name="withdrawnTotal" id="12" type="int64"/>
+    <field name="insuranceCash" id="13" type="int64"/>
+    <field name="feeCash" id="14" type="int64"/>
+    <field name="fillCount" id="15" type="int64"/>
+    <field name="liquidationCount" id="16" type="int64"/>
+    <field name="bankruptcyCount" id="17" type="int64"/>
+    <field name="deleverageCount" id="18" type="int64"/>
+    <field name="epochAnchorTimeMs" id="19" type="int64"/>
+    <field name="epochLengthMs" id="20" type="int64"/>
+  </sbe:message>
+</sbe:messageSchema>
