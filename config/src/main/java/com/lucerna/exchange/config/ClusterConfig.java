@@ -1,0 +1,62 @@
+package com.lucerna.exchange.config;
+
+import static com.lucerna.exchange.config.ConfigChecks.checkFormatVersion;
+import static com.lucerna.exchange.config.ConfigChecks.checkHost;
+import static com.lucerna.exchange.config.ConfigChecks.checkPort;
+import static com.lucerna.exchange.config.ConfigChecks.checkPublicKey;
+import static com.lucerna.exchange.config.ConfigChecks.checkRange;
+
+import java.util.List;
+
+/**
+ * The contents of {@code cluster-<generation>.toml}: one set of operators. The first generation is 1.
+ *
+ * @param sourceGeneration the cluster that this one takes over from, or 0 if it starts from genesis
+ * @param rulesVersion the trading rules that this cluster applies once it is active
+ * @param electionTimeoutMs the shortest silence of a leader that starts an election
+ */
+public record ClusterConfig(
+        int formatVersion,
+        int generation,
+        int sourceGeneration,
+        int rulesVersion,
+        int electionTimeoutMs,
+        List<OperatorConfig> operators) {
+    public ClusterConfig {
+        checkFormatVersion(formatVersion);
+        checkRange("generation", generation, 1, Integer.MAX_VALUE);
+        checkRange("source_generation", sourceGeneration, 0, generation - 1);
+        checkRange("rules_version", rulesVersion, 1, Integer.MAX_VALUE);
+        checkRange("election_timeout_ms", electionTimeoutMs, 20, 60_000);
+        checkRange("number of operators", operators.size(), 3, 5);
+        operators = List.copyOf(operators);
+    }
+
+    public OperatorConfig getOperator(int operatorId) {
+        if (operatorId < 0 || operatorId >= operators.size()) {
+            throw new UserInputException(
+                    "operator id=" + operatorId + " is outside [0, " + (operators.size() - 1) + "]");
+        }
+        return operators.get(operatorId);
+    }
+
+    /** One operator, whose id is its index. {@code publicKey} is its raw Ed25519 signing key in hexadecimal. */
+    public record OperatorConfig(
+            String host,
+            int peerPort,
+            int orderPort,
+            int feedPort,
+            int snapshotPort,
+            int statusPort,
+            String publicKey) {
+        public OperatorConfig {
+            checkHost(host);
+            checkPort("peer_port", peerPort);
+            checkPort("order_port", orderPort);
+            checkPort("feed_port", feedPort);
+            checkPort("snapshot_port", snapshotPort);
+            checkPort("status_port", statusPort);
+            checkPublicKey("public_key", publicKey);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package com.lucerna.exchange.config;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+
+/** Files that only their owner may read. A secret file holds {@code lucerna-secret-v1:} and hexadecimal digits. */
+public final class SecretFiles {
+    private static final String PREFIX = "lucerna-secret-v1:";
+
+    private SecretFiles() {}
+
+    /** Creates and syncs {@code file}, which must not exist: a key is never overwritten. */
+    public static void createPrivateFile(Path file, String text) {
+        try {
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot create " + file, exception);
+        }
+    }
+
+    public static void writeSecret(Path file, byte[] secret) {
+        createPrivateFile(file, PREFIX + HexFormat.of().formatHex(secret) + "\n");
+    }
+
+    public static byte[] readSecret(Path file) {
+        String text;
+        try {
+            text = Files.readString(file).strip();
+        } catch (IOException exception) {
+            throw new UserInputException("cannot read the key file " + file + ": " + exception, exception);
+        }
+        if (!text.matches(PREFIX + "([0-9a-f]{2}){32,64}")) {
+            throw new UserInputException(file + " is not a key file: expected " + PREFIX + " and hexadecimal digits");
+        }
+        return HexFormat.of().parseHex(text.substring(PREFIX.length()));
+    }
+}

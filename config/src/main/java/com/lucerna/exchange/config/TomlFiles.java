@@ -1,0 +1,88 @@
+package com.lucerna.exchange.config;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.exc.ValueInstantiationException;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Maps TOML files with snake_case keys to records. A missing, unknown or mistyped key is an error that names it. */
+public final class TomlFiles {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final TomlMapper MAPPER = TomlMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .build();
+
+    private TomlFiles() {}
+
+    public static ObjectNode readTree(Path file) {
+        try {
+            String text = Files.readString(file);
+            return MAPPER.readValue(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, ObjectNode.class);
+        } catch (NoSuchFileException exception) {
+            throw new UserInputException(file + " does not exist", exception);
+        } catch (IOException exception) {
+            throw new UserInputException("cannot read " + file + " as UTF-8 text: " + exception, exception);
+        } catch (JacksonException exception) {
+            String line = exception.getLocation() == null
+                    ? ""
+                    : " line " + exception.getLocation().getLineNr();
+            throw new UserInputException(file + line + ": " + exception.getOriginalMessage(), exception);
+        }
+    }
+
+    public static <T> T read(Path file, Class<T> type) {
+        return convertTree(readTree(file), type, file.toString());
+    }
+
+    /** Converts {@code tree}; {@code sourceName} starts each error message. */
+    public static <T> T convertTree(JsonNode tree, Class<T> type, String sourceName) {
+        try {
+            return MAPPER.treeToValue(tree, type);
+        } catch (JacksonException exception) {
+            throw new UserInputException(sourceName + ": " + describeFailure(exception), exception);
+        }
+    }
+
+    public static ObjectNode toTree(Object value) {
+        return MAPPER.valueToTree(value);
+    }
+
+    public static void write(Path file, Object value) {
+        try {
+            Files.writeString(file, TomlFormatter.formatDocument(toTree(value)));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + file, exception);
+        }
+    }
+
+    private static String describeFailure(JacksonException exception) {
+        String key = exception.getPath().stream()
+                .map(step -> step.getPropertyName() == null ? String.valueOf(step.getIndex()) : step.getPropertyName())
+                .collect(Collectors.joining("."));
+        String prefix = key.isEmpty() ? "" : "key " + key + ": ";
+        if (exception instanceof UnrecognizedPropertyException unrecognized) {
+            var knownKeys = new TreeSet<String>();
+            unrecognized.getKnownPropertyIds().forEach(id -> knownKeys.add(id.toString()));
+            return "unknown key " + key + "; the known keys are " + knownKeys;
+        }
+        if (exception instanceof ValueInstantiationException && exception.getCause() != null) {
+            return prefix + exception.getCause().getMessage();
+        }
+        String message = exception.getOriginalMessage();
+        return message.startsWith("Missing ") ? "key " + key + " is missing or misspelled" : prefix + message;
+    }
+}
