@@ -7,5 +7,7 @@
   <dependencies>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-consensus</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+    <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-telemetry</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,118 @@
+package com.lucerna.exchange.storage;
+
+import static com.lucerna.exchange.storage.Volume.BLOCK_BYTES;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A file of a {@link DirectVolume}. */
+final class DirectVolumeFile implements VolumeFile {
+    /** Also the largest single read, so that a long read does not occupy the device ahead of a log write. */
+    private static final int BOUNCE_BUFFER_BYTES = 256 << 10;
+
+    private static final ThreadLocal<ByteBuffer> BOUNCE_BUFFER =
+            ThreadLocal.withInitial(() -> Volume.allocateBuffer(BOUNCE_BUFFER_BYTES));
+
+    private final Path path;
+    private final FileChannel channel;
+
+    DirectVolumeFile(Path path, FileChannel channel) {
+        this.path = path;
+        this.channel = channel;
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) {
+        if (!isAligned(position, source)) {
+            throw new IllegalArgumentException("unaligned write: position=" + position + " source=" + source);
+        }
+        try {
+            long nextPosition = position;
+            while (source.hasRemaining()) {
+                nextPosition += channel.write(source, nextPosition);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("synced write failed: file=" + path + " position=" + position, e);
+        }
+    }
+
+    @Override
+    public int read(long position, ByteBuffer target) {
+        try {
+            int totalBytes = 0;
+            while (target.hasRemaining()) {
+                long nextPosition = position + totalBytes;
+                int readBytes = isAligned(nextPosition, target)
+                        ? readAligned(nextPosition, target)
+                        : readUnaligned(nextPosition, target);
+                if (readBytes <= 0) {
+                    break;
+                }
+                totalBytes += readBytes;
+            }
+            return totalBytes;
+        } catch (IOException e) {
+            throw new UncheckedIOException("read failed: file=" + path + " position=" + position, e);
+        }
+    }
+
+    @Override
+    public long getSizeBytes() {
+        try {
+            return channel.size();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot get the size of file=" + path, e);
+        }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) {
+        try {
+            channel.truncate(sizeBytes).force(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot truncate file=" + path + " sizeBytes=" + sizeBytes, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot close file=" + path, e);
+        }
+    }
+
+    private int readAligned(long position, ByteBuffer target) throws IOException {
+        int limit = target.limit();
+        target.limit(Math.min(limit, target.position() + BOUNCE_BUFFER_BYTES));
+        try {
+            return channel.read(target, position);
+        } finally {
+            target.limit(limit);
+        }
+    }
+
+    private int readUnaligned(long position, ByteBuffer target) throws IOException {
+        int skippedBytes = (int) (position % BLOCK_BYTES);
+        ByteBuffer bounceBuffer = BOUNCE_BUFFER.get().clear();
+        bounceBuffer.limit(
+                (int) Math.min(BOUNCE_BUFFER_BYTES, Volume.alignUp((long) skippedBytes + target.remaining())));
+        int readBytes =
+                Math.min(channel.read(bounceBuffer, position - skippedBytes) - skippedBytes, target.remaining());
+        if (readBytes > 0) {
+            target.put(bounceBuffer.limit(skippedBytes + readBytes).position(skippedBytes));
+        }
+        return readBytes;
+    }
+
+    private static boolean isAligned(long position, ByteBuffer buffer) {
+        return buffer.isDirect()
+                && position % BLOCK_BYTES == 0
+                && buffer.remaining() % BLOCK_BYTES == 0
+                && buffer.alignmentOffset(buffer.position(), BLOCK_BYTES) == 0;
+    }
+}
