@@ -6,5 +6,6 @@
   <description>Digests, Merkle proofs, signatures and certificates</description>
   <dependencies>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
+    <dependency><groupId>software.amazon.cryptools</groupId><artifactId>AmazonCorrettoCryptoProvider</artifactId><classifier>linux-x86_64</classifier></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,57 @@
+package com.lucerna.exchange.settlement;
+
+import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The settlement registry. Calls block and are thread-safe. A call that returns is durable. Every call is idempotent,
+ * so it can be repeated after {@link RegistryUnavailableException}, whose outcome is unknown. A call that throws {@link
+ * RegistryRefusalException} had no effect. Amounts are in units of 10^-6.
+ */
+public interface Registry {
+    int MAX_PAGE_LENGTH = 10_000;
+
+    /** Returns the vault, the last deposit number and the latest epoch. */
+    RegistryStatus getStatus();
+
+    /** Returns up to {@code limit} deposits with consecutive numbers from {@code afterNumber + 1}. The first is 1. */
+    List<Deposit> getDeposits(long afterNumber, int limit);
+
+    /** Returns an account's wallet; an unknown account has an empty one. */
+    Wallet getWallet(int accountId);
+
+    /** Creates simulated money. Needs the administrator's signature unless the faucet is enabled. */
+    FundingReceipt fundAccounts(FundingRequest request);
+
+    /** Moves money from an account's wallet into the vault. */
+    Deposit depositFunds(DepositRequest request);
+
+    /** Registers a checkpoint. Posting a registered checkpoint again succeeds, whichever majority signed it. */
+    void postCheckpoint(CheckpointSubmission submission);
+
+    Optional<CheckpointCertificate> findCheckpoint(long epoch);
+
+    /** Returns up to {@code limit} registered checkpoints after {@code afterEpoch}, in epoch order. */
+    List<CheckpointCertificate> getCheckpoints(long afterEpoch, int limit);
+
+    default Optional<CheckpointCertificate> findLatestCheckpoint() {
+        return findCheckpoint(getStatus().latestEpoch());
+    }
+
+    /** Returns the initial cluster and every announcement since. */
+    ClusterHistory getClusters();
+
+    void postAnnouncement(SignedAnnouncement announcement);
+
+    void postAbort(AbortCertificate certificate);
+
+    /** Returns the account's proof under the latest checkpoint, or nothing if that covers no withdrawal of it. */
+    Optional<WithdrawalProof> findWithdrawalProof(int accountId);
+
+    /** Pays the proven total, less what was already paid, to the account's own wallet. Anyone may submit a proof. */
+    ClaimReceipt claimWithdrawal(WithdrawalProof proof);
+}

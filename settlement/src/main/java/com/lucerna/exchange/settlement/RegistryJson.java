@@ -1,0 +1,35 @@
+package com.lucerna.exchange.settlement;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.lucerna.exchange.checkpoint.FixedBytes;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.ser.std.ToStringSerializer;
+
+/** The JSON form of the API's types: record components by name, and digests, keys and signatures in hexadecimal. */
+public final class RegistryJson {
+    /** Rejects unknown, duplicate and missing fields, and fractional amounts. */
+    public static final JsonMapper MAPPER = JsonMapper.builder()
+            .addMixIn(FixedBytes.class, HexadecimalForm.class)
+            .addMixIn(FundingRequest.class, OptionalSignature.class)
+            .addMixIn(ClusterRecord.class, OptionalSignature.class)
+            .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .build();
+
+    private RegistryJson() {}
+
+    @JsonSerialize(using = ToStringSerializer.class)
+    private interface HexadecimalForm {}
+
+    private interface OptionalSignature {
+        @JsonSetter(nulls = Nulls.SET)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
+        Object signature();
+    }
+}

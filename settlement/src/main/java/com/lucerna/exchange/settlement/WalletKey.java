@@ -1,0 +1,57 @@
+package com.lucerna.exchange.settlement;
+
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
+import com.lucerna.exchange.checkpoint.Digest;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * The secret that authorizes deposits from one account's wallet. The administrator derives it from the wallet master
+ * secret and gives it to the trader. It never crosses the network: a request carries an HMAC-SHA256 of its fields.
+ */
+public final class WalletKey {
+    private static final String ALGORITHM = "HmacSHA256";
+
+    private final int accountId;
+    private final Digest secret;
+
+    public WalletKey(int accountId, Digest secret) {
+        this.accountId = accountId;
+        this.secret = secret;
+    }
+
+    public static WalletKey deriveKey(byte[] masterSecret, int accountId) {
+        var message = new CanonicalWriter().writeString("lucerna.wallet.v1").writeInt(accountId);
+        return new WalletKey(accountId, computeHmac(masterSecret, message));
+    }
+
+    public Digest getSecret() {
+        return secret;
+    }
+
+    public DepositRequest createDepositRequest(long requestId, long amount) {
+        var message = new CanonicalWriter().writeString("lucerna.deposit.v1");
+        message.writeInt(accountId).writeLong(requestId).writeLong(amount);
+        return new DepositRequest(accountId, requestId, amount, computeHmac(secret.toBytes(), message));
+    }
+
+    public boolean verifyRequest(DepositRequest request) {
+        Digest expected =
+                createDepositRequest(request.requestId(), request.amount()).authenticator();
+        return request.accountId() == accountId
+                && MessageDigest.isEqual(
+                        expected.toBytes(), request.authenticator().toBytes());
+    }
+
+    private static Digest computeHmac(byte[] key, CanonicalWriter message) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(key, ALGORITHM));
+            return new Digest(mac.doFinal(message.toBytes()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK has no HMAC-SHA256 implementation", e);
+        }
+    }
+}
