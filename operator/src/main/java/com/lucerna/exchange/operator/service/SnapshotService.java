@@ -1,0 +1,40 @@
+package com.lucerna.exchange.operator.service;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Saves, signs, registers, transfers and restores snapshots. The consensus agent's thread calls every method, and none
+ * may block. The work runs on the service's own agents, with their own links.
+ */
+public interface SnapshotService {
+    /** Encodes, digests, audits and writes a snapshot, paced. The service closes the frozen view as early as it can. */
+    void saveSnapshot(FrozenEpoch epoch);
+
+    /**
+     * Allows signatures on snapshots up to this input position; 0 allows none, as during recovery. Called in every duty
+     * cycle. A snapshot is signed only if its cluster state also names this operator's generation.
+     */
+    void setSignablePosition(long position);
+
+    /**
+     * Abandons any save or restore in progress and restores the newest acceptable snapshot that a majority signed: a
+     * local one if possible, otherwise one fetched from the peers or, in a cluster that has none, from the source
+     * cluster. It keeps trying until one exists. The result is empty, which means the genesis state, only in the first
+     * cluster, if both minimums are 0 and there is no such local snapshot. The caller polls the future.
+     */
+    CompletableFuture<Optional<RestoredEpoch>> restoreSnapshot(RestoreRequest request);
+
+    /**
+     * Reports that ABORT is the verified outcome of an announcement of this cluster's successor. The service signs that,
+     * collects a majority, posts the certificate and reposts refused checkpoints. Repeated while the registry still
+     * lists the announcement as pending.
+     */
+    void certifyAbort(long announcementId);
+
+    /** Writes {@code text} to a new file in the evidence directory. {@code name} is a valid file name. */
+    void saveEvidence(String name, String text);
+
+    /** Returns the latest progress, without allocating. Called in every duty cycle. */
+    SnapshotStatus getStatus();
+}

@@ -1,0 +1,29 @@
+package com.lucerna.exchange.operator.service;
+
+/**
+ * The progress of a {@link SnapshotService}. An epoch of 0 means none.
+ *
+ * @param savedEpoch the newest snapshot that is durable here
+ * @param signedEpoch the newest that this operator signed
+ * @param certifiedEpoch the newest that a majority signed
+ * @param registeredEpoch the newest that the registry holds
+ * @param reproducedEpoch the newest whose digest this process computed from its own engine and found equal to a
+ *     majority-signed one, of whichever generation
+ * @param outvotedEpoch the newest whose digest, computed since the last restore, cannot have a majority or failed the
+ *     audit; the operator then restores
+ * @param prunableIndex the index, in this cluster's log, of the newest majority-signed snapshot that this operator and
+ *     a majority of its cluster hold
+ * @param lastSaveDurationMs the time from the freeze until the newest snapshot was durable
+ */
+public record SnapshotStatus(
+        long savedEpoch,
+        long signedEpoch,
+        long certifiedEpoch,
+        long registeredEpoch,
+        long reproducedEpoch,
+        long outvotedEpoch,
+        long prunableIndex,
+        long lastSaveDurationMs,
+        long lastSnapshotBytes) {
+    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0);
+}

@@ -1,0 +1,62 @@
+package com.lucerna.exchange.operator.state;
+
+import java.nio.ByteOrder;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The output hash: after each entry that takes effect, SHA-256 of the previous hash, the int64 position, the int64 log
+ * time, and the entry's output records. Not thread-safe.
+ */
+public final class OutputChain {
+    public static final int HASH_BYTES = 32;
+
+    private final MessageDigest digest = createSha256();
+    private final byte[] linkBytes = new byte[HASH_BYTES + 2 * Long.BYTES];
+    private final UnsafeBuffer link = new UnsafeBuffer(linkBytes);
+    private final UnsafeBuffer hash = new UnsafeBuffer(linkBytes, 0, HASH_BYTES);
+
+    public OutputChain(byte[] initialHash) {
+        hash.putBytes(0, initialHash);
+    }
+
+    static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK has no algorithm=SHA-256", e);
+        }
+    }
+
+    /** Extends the chain by one entry, whose output records are {@code length} bytes of {@code outputs}. */
+    public void appendOutputs(long position, long timeMs, byte[] outputs, int offset, int length) {
+        link.putLong(HASH_BYTES, position, ByteOrder.LITTLE_ENDIAN);
+        link.putLong(HASH_BYTES + Long.BYTES, timeMs, ByteOrder.LITTLE_ENDIAN);
+        digest.update(linkBytes);
+        digest.update(outputs, offset, length);
+        try {
+            digest.digest(linkBytes, 0, HASH_BYTES);
+        } catch (DigestException e) {
+            throw new IllegalStateException("SHA-256 failed at position=" + position, e);
+        }
+    }
+
+    /** Returns a view of the current hash, which changes with the chain. */
+    public DirectBuffer getHash() {
+        return hash;
+    }
+
+    public byte[] copyHash() {
+        byte[] copy = new byte[HASH_BYTES];
+        hash.getBytes(0, copy);
+        return copy;
+    }
+
+    /** Returns the first 8 bytes of the hash, little endian. */
+    public long getHashPrefix() {
+        return hash.getLong(0, ByteOrder.LITTLE_ENDIAN);
+    }
+}
