@@ -1,0 +1,92 @@
+package com.lucerna.exchange.engine.memory;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * A field of an off-heap record, accessed by the record's address. The implementations are Java records, so the JIT
+ * compiler folds the offset of a {@code static final} field into the instruction.
+ */
+public sealed interface Field {
+    String name();
+
+    int offset();
+
+    /** A signed 64-bit integer. */
+    record Int64(String name, int offset) implements Field {
+        public long get(long record) {
+            return UnsafeApi.getLong(record + offset);
+        }
+
+        public void set(long record, long value) {
+            UnsafeApi.putLong(record + offset, value);
+        }
+
+        /** Adds {@code delta} and returns the sum. */
+        public long add(long record, long delta) {
+            long sum = UnsafeApi.getLong(record + offset) + delta;
+            UnsafeApi.putLong(record + offset, sum);
+            return sum;
+        }
+    }
+
+    /** A signed 32-bit integer. */
+    record Int32(String name, int offset) implements Field {
+        public int get(long record) {
+            return UnsafeApi.getInt(record + offset);
+        }
+
+        public void set(long record, int value) {
+            UnsafeApi.putInt(record + offset, value);
+        }
+
+        /** Adds {@code delta} and returns the sum. */
+        public int add(long record, int delta) {
+            int sum = UnsafeApi.getInt(record + offset) + delta;
+            UnsafeApi.putInt(record + offset, sum);
+            return sum;
+        }
+    }
+
+    /** An unsigned 16-bit integer. */
+    record Uint16(String name, int offset) implements Field {
+        public int get(long record) {
+            return UnsafeApi.getChar(record + offset);
+        }
+
+        public void set(long record, int value) {
+            UnsafeApi.putChar(record + offset, (char) value);
+        }
+    }
+
+    /** An unsigned 8-bit integer. */
+    record Uint8(String name, int offset) implements Field {
+        public int get(long record) {
+            return UnsafeApi.getByte(record + offset) & 0xFF;
+        }
+
+        public void set(long record, int value) {
+            UnsafeApi.putByte(record + offset, (byte) value);
+        }
+    }
+
+    /** A byte string of at most 127 bytes, padded with zeros to {@code length}. */
+    record Bytes(String name, int offset, int length) implements Field {
+        public long getAddress(long record) {
+            return record + offset;
+        }
+
+        public byte[] get(long record) {
+            byte[] value = new byte[length];
+            UnsafeApi.copyMemory(null, record + offset, value, UnsafeApi.arrayBaseOffset(byte[].class), length);
+            return value;
+        }
+
+        /** Sets the field to {@code value}, which has exactly {@code length} bytes. */
+        public void set(long record, byte[] value) {
+            if (value.length != length) {
+                throw new IllegalArgumentException("value.length=" + value.length + " is not " + length);
+            }
+            UnsafeApi.copyMemory(value, UnsafeApi.arrayBaseOffset(byte[].class), null, record + offset, length);
+        }
+    }
+}

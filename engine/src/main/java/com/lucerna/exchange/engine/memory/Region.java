@@ -1,0 +1,80 @@
+package com.lucerna.exchange.engine.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.BitUtil;
+
+/**
+ * A reserved, zero-filled address range that is used from its start. Its address never changes, so growth copies
+ * nothing. The first 256 KiB are small pages, which keeps a small engine cheap; the rest are huge pages.
+ */
+public final class Region implements AutoCloseable {
+    private static final long PAGE_BYTES = 4096;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final long SMALL_PAGE_PREFIX_BYTES = 256 << 10;
+    private static final long MIN_HEADROOM_BYTES = 64 << 10;
+    private static final long MAX_HEADROOM_BYTES = 32 << 20;
+
+    private final String name;
+    private final long capacityBytes;
+    private final long mappingAddress;
+    private final long mappingBytes;
+    private final long address;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private long populatedBytes;
+
+    public Region(String name, long capacityBytes) {
+        this.name = name;
+        this.capacityBytes = capacityBytes;
+        mappingBytes = BitUtil.align(capacityBytes, HUGE_PAGE_BYTES) + 2 * HUGE_PAGE_BYTES;
+        mappingAddress = VirtualMemory.reserveRange(mappingBytes);
+        long hugePageAddress = BitUtil.align(mappingAddress + SMALL_PAGE_PREFIX_BYTES, HUGE_PAGE_BYTES);
+        address = hugePageAddress - SMALL_PAGE_PREFIX_BYTES;
+        VirtualMemory.adviseHugePages(hugePageAddress, mappingAddress + mappingBytes - hugePageAddress);
+    }
+
+    public long getAddress() {
+        return address;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.getOpaque();
+    }
+
+    /** Declares that the first {@code byteCount} bytes are in use. Only the owning thread may call it. */
+    public void ensureUsed(long byteCount) {
+        if (byteCount > usedBytes.getPlain()) {
+            if (byteCount > capacityBytes) {
+                throw new IllegalStateException(
+                        "region=" + name + " is full: byteCount=" + byteCount + " capacityBytes=" + capacityBytes);
+            }
+            usedBytes.setOpaque(byteCount);
+        }
+    }
+
+    /** Returns the address of {@code byteCount} zero bytes at the end of the used part. */
+    public long appendBytes(long byteCount) {
+        long offset = usedBytes.getPlain();
+        ensureUsed(offset + byteCount);
+        return address + offset;
+    }
+
+    /** Faults in at most one huge page beyond the used part, or below {@code minBytes}; returns whether it did. */
+    boolean populateAhead(long minBytes) {
+        long used = getUsedBytes();
+        long headroom = Math.clamp(4 * used, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
+        long target = Math.min(Math.max(used + headroom, minBytes), capacityBytes) & -PAGE_BYTES;
+        populatedBytes = Math.max(populatedBytes, used & -PAGE_BYTES);
+        if (populatedBytes >= target - headroom / 4) {
+            return false;
+        }
+        long length = Math.min(target - populatedBytes, HUGE_PAGE_BYTES);
+        VirtualMemory.populateRange(address + populatedBytes, length);
+        populatedBytes += length;
+        return true;
+    }
+
+    @Override
+    public void close() {
+        VirtualMemory.releaseRange(mappingAddress, mappingBytes);
+    }
+}

@@ -1,0 +1,132 @@
+package com.lucerna.exchange.engine.memory;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.UnsafeApi;
+
+/**
+ * Owns the regions of one engine, and implements copy-on-write of single records for its tables.
+ *
+ * <p>A record starts with an int64 stamp. Before its first write after a freeze, the matching thread appends a copy to
+ * the pool and stamps the record with the copy's position. Positions increase over all freezes, so a stamp at or above
+ * {@code poolStartPosition} means "copied in this freeze", and no stamp is ever reset. A reader copies the live record
+ * and then reads the stamp: if it is old, no write overlapped; if it is new, the pool has the frozen record.
+ */
+public final class Store {
+    private static final long POOL_CAPACITY_BYTES = 64L << 30;
+    /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
+    private static final int POOL_RESERVE_DIVISOR = 16;
+
+    private final List<Region> regions = new ArrayList<>();
+    private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
+    private final long poolAddress = pool.getAddress();
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private volatile boolean isViewOpen;
+
+    private long poolStartPosition = 1;
+    private long poolEndPosition = 1;
+    /** A record whose stamp is below this is copied before a write; 0 outside a freeze. */
+    private long copyThreshold;
+
+    /** Reserves a region. All regions are created before the store is shared between threads. */
+    public Region createRegion(String name, long capacityBytes) {
+        Region region = new Region(name, capacityBytes);
+        regions.add(region);
+        return region;
+    }
+
+    /**
+     * Returns a seed for hash indexes that clients cannot predict, so that they cannot aim keys at one bucket. It comes
+     * from address space layout randomization. Indexes are never iterated, so the seed cannot affect a result.
+     */
+    public long getHashSeed() {
+        return HashIndex.mixKey(poolAddress, 0x9E3779B97F4A7C15L);
+    }
+
+    /** Must precede every change to a record's encoded fields. */
+    void prepareWrite(long record, int recordBytes) {
+        // The first test keeps a cold record's cache line off the critical path outside a freeze.
+        if (copyThreshold != 0 && UnsafeApi.getLong(record) < copyThreshold) {
+            copyRecord(record, recordBytes);
+        }
+    }
+
+    private void copyRecord(long record, int recordBytes) {
+        if (!isViewOpen) {
+            copyThreshold = 0;
+            return;
+        }
+        long poolOffset = poolEndPosition - poolStartPosition;
+        pool.ensureUsed(poolOffset + recordBytes);
+        copyWords(record, poolAddress + poolOffset, recordBytes);
+        UnsafeApi.putLongRelease(null, record, poolEndPosition);
+        UnsafeApi.storeStoreFence();
+        poolEndPosition += recordBytes;
+    }
+
+    /** Starts copy-on-write, and returns the position that {@link #readFrozenRecord} needs. */
+    public long openView() {
+        if (isViewOpen) {
+            throw new IllegalStateException("the previous frozen view is still open");
+        }
+        referenceCount.incrementAndGet();
+        poolStartPosition = poolEndPosition;
+        copyThreshold = poolStartPosition;
+        isViewOpen = true;
+        return poolStartPosition;
+    }
+
+    public boolean isViewOpen() {
+        return isViewOpen;
+    }
+
+    /** Ends copy-on-write. Any thread may call it, once for each view. */
+    public void closeView() {
+        isViewOpen = false;
+        releaseReference();
+    }
+
+    /** Copies the record as of the freeze to {@code target}, while the matching thread may be writing to it. */
+    void readFrozenRecord(long viewPosition, long record, int recordBytes, long target) {
+        copyWords(record, target, recordBytes);
+        UnsafeApi.loadLoadFence();
+        long stamp = UnsafeApi.getLongAcquire(null, record);
+        if (stamp >= viewPosition) {
+            copyWords(poolAddress + (stamp - viewPosition), target, recordBytes);
+        }
+    }
+
+    private static void copyWords(long source, long target, int byteCount) {
+        for (int offset = 0; offset < byteCount; offset += Long.BYTES) {
+            UnsafeApi.putLong(target + offset, UnsafeApi.getLong(source + offset));
+        }
+    }
+
+    /** Faults in memory ahead of use, and returns the number of regions that needed it. One thread at a time. */
+    public int populateAhead() {
+        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            return 0;
+        }
+        try {
+            int populatedCount = 0;
+            long usedBytes = 0;
+            for (int i = 0; i < regions.size(); i++) {
+                Region region = regions.get(i);
+                populatedCount += region.populateAhead(0) ? 1 : 0;
+                usedBytes += region.getUsedBytes();
+            }
+            return populatedCount + (pool.populateAhead(usedBytes / POOL_RESERVE_DIVISOR) ? 1 : 0);
+        } finally {
+            releaseReference();
+        }
+    }
+
+    /** Drops the creator's reference. The memory is freed once no view or maintenance call uses it either. */
+    public void releaseReference() {
+        if (referenceCount.decrementAndGet() == 0) {
+            regions.forEach(Region::close);
+            pool.close();
+        }
+    }
+}

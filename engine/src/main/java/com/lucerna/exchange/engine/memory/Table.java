@@ -1,0 +1,103 @@
+package com.lucerna.exchange.engine.memory;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Fixed-size records at stable addresses. Code passes a record as its address, and stores it in other records as its
+ * index. Index 0 is never allocated and reads as zeros, so {@link #NO_INDEX} is safe to prefetch through.
+ */
+public final class Table {
+    public static final int NO_INDEX = 0;
+    /** The address that lookups return for "no such record". */
+    public static final long NO_RECORD = 0;
+
+    private final Store store;
+    private final Region records;
+    private final Region freeIndexes;
+    private final long baseAddress;
+    private final long freeStackAddress;
+    private final int recordBytes;
+    private final int recordShift;
+    private int indexLimit = 1;
+    private int freeCount;
+
+    public Table(Store store, Layout layout, int maxRecordCount) {
+        this.store = store;
+        recordBytes = layout.getRecordBytes();
+        if (Integer.bitCount(recordBytes) != 1) {
+            throw new IllegalArgumentException("recordBytes=" + recordBytes + " is not a power of 2");
+        }
+        recordShift = Integer.numberOfTrailingZeros(recordBytes);
+        long recordRegionBytes = (maxRecordCount + 1L) << recordShift;
+        records = store.createRegion(layout.getName(), recordRegionBytes);
+        freeIndexes = store.createRegion(layout.getName() + " free list", (long) maxRecordCount * Integer.BYTES);
+        baseAddress = records.getAddress();
+        freeStackAddress = freeIndexes.getAddress();
+    }
+
+    public long getRecord(int index) {
+        return baseAddress + ((long) index << recordShift);
+    }
+
+    /** Like {@link #getRecord}, but maps {@link #NO_INDEX} to {@link #NO_RECORD}. */
+    public long findRecord(int index) {
+        return index == NO_INDEX ? NO_RECORD : getRecord(index);
+    }
+
+    public int getIndex(long record) {
+        return (int) ((record - baseAddress) >>> recordShift);
+    }
+
+    /** Returns one more than the highest index that was ever allocated. */
+    public int getIndexLimit() {
+        return indexLimit;
+    }
+
+    public int getRecordCount() {
+        return indexLimit - 1 - freeCount;
+    }
+
+    public long getLiveBytes() {
+        return (long) getRecordCount() << recordShift;
+    }
+
+    /** Returns a zeroed, writable record: the last one freed, which is likely to be in the cache, or else a new one. */
+    public long allocateRecord() {
+        long record;
+        if (freeCount > 0) {
+            record = getRecord(UnsafeApi.getInt(freeStackAddress + (long) --freeCount * Integer.BYTES));
+        } else {
+            records.ensureUsed((indexLimit + 1L) << recordShift);
+            record = getRecord(indexLimit++);
+        }
+        prepareWrite(record);
+        return record;
+    }
+
+    /** Zeroes the record and makes it available to {@link #allocateRecord()}. */
+    public void freeRecord(long record) {
+        prepareWrite(record);
+        UnsafeApi.putLong(record + 8, 0);
+        UnsafeApi.putLong(record + 16, 0);
+        UnsafeApi.putLong(record + 24, 0);
+        for (long address = record + 32, end = record + recordBytes; address < end; address += 32) {
+            UnsafeApi.putLong(address, 0);
+            UnsafeApi.putLong(address + 8, 0);
+            UnsafeApi.putLong(address + 16, 0);
+            UnsafeApi.putLong(address + 24, 0);
+        }
+        long stackOffset = (long) freeCount++ * Integer.BYTES;
+        freeIndexes.ensureUsed(stackOffset + Integer.BYTES);
+        UnsafeApi.putInt(freeStackAddress + stackOffset, getIndex(record));
+    }
+
+    /** Must precede every change to a field that the snapshot reads. Derived fields, such as links, need no call. */
+    public void prepareWrite(long record) {
+        store.prepareWrite(record, recordBytes);
+    }
+
+    /** Returns this table as of now; {@code viewPosition} comes from {@link Store#openView()}. */
+    public FrozenTable freezeTable(long viewPosition) {
+        return new FrozenTable(store, viewPosition, baseAddress, recordBytes, indexLimit);
+    }
+}
