@@ -1,17 +1,14 @@
 package com.lucerna.exchange.engine;
 
-import java.nio.ByteOrder;
+import com.lucerna.exchange.protocol.OutputRecord;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A reusable, growing run of output records: uint16 length of the message, uint8 route, uint8 flags, uint32 key, and the
- * SBE message. The records are the first {@link #getLength()} bytes of {@link #getArray()} and of {@link #getBuffer()}.
- * Not thread-safe.
+ * A reusable, growing run of {@link OutputRecord}s: the first {@link #getLength()} bytes of {@link #getArray()} and of
+ * {@link #getBuffer()}. Not thread-safe.
  */
 public final class OutputBuffer {
-    public static final int RECORD_HEADER_LENGTH = 8;
-
     private byte[] array;
     private final UnsafeBuffer buffer;
     private int length;
@@ -40,15 +37,14 @@ public final class OutputBuffer {
     }
 
     /** Appends a record's header and returns the offset at which the caller writes all {@code messageLength} bytes. */
-    public int appendRecord(int route, int flags, int key, int messageLength) {
+    public int appendRecord(int route, int key, int messageLength) {
         int recordOffset = length;
-        length = Math.addExact(recordOffset, RECORD_HEADER_LENGTH + messageLength);
+        length = Math.addExact(recordOffset, OutputRecord.HEADER_BYTES + messageLength);
         if (length > array.length) {
             growArray();
         }
-        long header = messageLength | (long) route << 16 | (long) flags << 24 | (long) key << 32;
-        buffer.putLong(recordOffset, header, ByteOrder.LITTLE_ENDIAN);
-        return recordOffset + RECORD_HEADER_LENGTH;
+        OutputRecord.putHeader(buffer, recordOffset, route, key, messageLength);
+        return recordOffset + OutputRecord.HEADER_BYTES;
     }
 
     private void growArray() {

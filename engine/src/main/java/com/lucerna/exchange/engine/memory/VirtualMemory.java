@@ -63,7 +63,7 @@ final class VirtualMemory {
     /** Advice affects only speed, so the status of a kernel that lacks it is ignored. */
     private static void adviseRange(long address, long length, int advice) {
         try {
-            int unused = (int) MADVISE.invokeExact(address, length, advice);
+            var _ = (int) MADVISE.invokeExact(address, length, advice);
         } catch (Throwable e) {
             throw new IllegalStateException("madvise failed: length=" + length + " advice=" + advice, e);
         }
