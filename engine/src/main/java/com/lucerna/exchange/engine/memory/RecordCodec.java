@@ -1,0 +1,134 @@
+package com.lucerna.exchange.engine.memory;
+
+import java.util.List;
+import org.agrona.UnsafeApi;
+
+/**
+ * Converts a record to and from its canonical bytes: the listed fields in order, an integer as a zigzag LEB128 varint
+ * whatever its width in memory, and a byte string as a uint8 length and its bytes without trailing zeros.
+ */
+public final class RecordCodec {
+    /** An upper bound of the bytes that one call writes or reads, malformed input included. */
+    public static final int MAX_ENCODED_BYTES = 4096;
+    /** The result of {@link #decodeRecord} when a value does not fit its field. */
+    public static final long MALFORMED = -1;
+
+    private static final int BYTE_STRING = 0;
+
+    private final List<Field> fields;
+    private final int[] offsets;
+    /** An integer's width in bytes, or {@link #BYTE_STRING}. */
+    private final int[] widths;
+
+    private final int[] maxLengths;
+
+    public RecordCodec(List<? extends Field> fields) {
+        this.fields = List.copyOf(fields);
+        offsets = fields.stream().mapToInt(Field::offset).toArray();
+        widths = fields.stream().mapToInt(RecordCodec::getWidth).toArray();
+        maxLengths = fields.stream()
+                .mapToInt(field -> field instanceof Field.Bytes bytes ? bytes.length() : 0)
+                .toArray();
+    }
+
+    public List<Field> getFields() {
+        return fields;
+    }
+
+    /** Writes the record at the address {@code target}, and returns the address after it. */
+    public long encodeRecord(long record, long target) {
+        long cursor = target;
+        for (int i = 0; i < offsets.length; i++) {
+            long address = record + offsets[i];
+            if (widths[i] == BYTE_STRING) {
+                cursor = encodeBytes(address, maxLengths[i], cursor);
+                continue;
+            }
+            long value = readInteger(address, widths[i]);
+            long zigzag = value << 1 ^ value >> 63;
+            for (; (zigzag & ~0x7FL) != 0; zigzag >>>= 7) {
+                UnsafeApi.putByte(cursor++, (byte) (zigzag | 0x80));
+            }
+            UnsafeApi.putByte(cursor++, (byte) zigzag);
+        }
+        return cursor;
+    }
+
+    /** Fills a zeroed record from the address {@code source}; returns the address after it, or {@link #MALFORMED}. */
+    public long decodeRecord(long source, long record) {
+        long cursor = source;
+        for (int i = 0; i < offsets.length; i++) {
+            long address = record + offsets[i];
+            int nextByte = UnsafeApi.getByte(cursor++);
+            if (widths[i] == BYTE_STRING) {
+                if (nextByte < 0 || nextByte > maxLengths[i]) {
+                    return MALFORMED;
+                }
+                for (int j = 0; j < nextByte; j++) {
+                    UnsafeApi.putByte(address + j, UnsafeApi.getByte(cursor++));
+                }
+                continue;
+            }
+            long zigzag = nextByte & 0x7F;
+            for (int shift = 7; nextByte < 0 && shift < Long.SIZE; shift += 7) {
+                nextByte = UnsafeApi.getByte(cursor++);
+                zigzag |= (nextByte & 0x7FL) << shift;
+            }
+            long value = zigzag >>> 1 ^ -(zigzag & 1);
+            if (nextByte < 0 || !writeInteger(address, widths[i], value)) {
+                return MALFORMED;
+            }
+        }
+        return cursor;
+    }
+
+    /** Returns the value of an integer field of any width. */
+    public static long readInteger(Field field, long record) {
+        return readInteger(record + field.offset(), getWidth(field));
+    }
+
+    private static long readInteger(long address, int width) {
+        return switch (width) {
+            case Long.BYTES -> UnsafeApi.getLong(address);
+            case Integer.BYTES -> UnsafeApi.getInt(address);
+            case Short.BYTES -> UnsafeApi.getChar(address);
+            default -> UnsafeApi.getByte(address) & 0xFF;
+        };
+    }
+
+    /** Returns whether the value fits the width. */
+    private static boolean writeInteger(long address, int width, long value) {
+        switch (width) {
+            case Long.BYTES -> UnsafeApi.putLong(address, value);
+            case Integer.BYTES -> UnsafeApi.putInt(address, (int) value);
+            case Short.BYTES -> UnsafeApi.putChar(address, (char) value);
+            default -> UnsafeApi.putByte(address, (byte) value);
+        }
+        return readInteger(address, width) == value;
+    }
+
+    private static long encodeBytes(long address, int maxLength, long target) {
+        int length = maxLength;
+        while (length >= Integer.BYTES && UnsafeApi.getInt(address + length - Integer.BYTES) == 0) {
+            length -= Integer.BYTES;
+        }
+        while (length > 0 && UnsafeApi.getByte(address + length - 1) == 0) {
+            length--;
+        }
+        UnsafeApi.putByte(target, (byte) length);
+        for (int i = 0; i < length; i++) {
+            UnsafeApi.putByte(target + 1 + i, UnsafeApi.getByte(address + i));
+        }
+        return target + 1 + length;
+    }
+
+    private static int getWidth(Field field) {
+        return switch (field) {
+            case Field.Int64 _ -> Long.BYTES;
+            case Field.Int32 _ -> Integer.BYTES;
+            case Field.Uint16 _ -> Short.BYTES;
+            case Field.Uint8 _ -> 1;
+            case Field.Bytes _ -> BYTE_STRING;
+        };
+    }
+}
