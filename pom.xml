@@ -156,7 +156,7 @@
                   <executable>${java.home}/bin/java</executable>
                   <workingDirectory>${project.basedir}/src/main/sbe</workingDirectory>
                   <classpathScope>compile</classpathScope>
-                  <commandlineArgs>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -Dsbe.output.dir=../../../target/generated-sources/sbe -Dsbe.xinclude.aware=true -Dsbe.decode.unknown.enum.values=true -Dsbe.validation.suppress.output=true -cp %classpath uk.co.real_logic.sbe.SbeTool ${sbe.schemas}</commandlineArgs>
+                  <commandlineArgs>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -Dsbe.output.dir=../../../target/generated-sources/sbe -Dsbe.xinclude.aware=true -Dsbe.java.generate.interfaces=true -Dsbe.decode.unknown.enum.values=true -Dsbe.validation.suppress.output=true -cp %classpath uk.co.real_logic.sbe.SbeTool ${sbe.schemas}</commandlineArgs>
                 </configuration>
               </execution>
             </executions>
