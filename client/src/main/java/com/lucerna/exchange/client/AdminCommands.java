@@ -1,0 +1,116 @@
+package com.lucerna.exchange.client;
+
+import static com.lucerna.exchange.client.WireFields.checkMarketId;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.RevokeKeyEncoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
+import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
+import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
+import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
+import java.util.Set;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Administration commands that share one signature. They execute in order until one fails. */
+public final class AdminCommands {
+    /** Leaves room in a frame for the signature and for one more command of the largest kind. */
+    private static final int FULL_LENGTH = Limits.MAX_COMMAND_LIST_BYTES - 2_000;
+
+    private final MessageListWriter list = new MessageListWriter();
+
+    /** Creates an account or changes its limits; 0 selects a default. */
+    public AdminCommands setAccount(int accountId, int maxOpenOrders, int requestsPerSecond) {
+        return append(list.begin(new SetAccountEncoder())
+                .accountId(accountId)
+                .maxOpenOrders(maxOpenOrders)
+                .requestsPerSecond(requestsPerSecond));
+    }
+
+    /** Activates a key, whose secret is {@link ApiKey#derive}. */
+    public AdminCommands issueKey(int keyId, int accountId, Set<Scope> scopes) {
+        IssueKeyEncoder issue = list.begin(new IssueKeyEncoder()).keyId(keyId).accountId(accountId);
+        issue.scopes()
+                .read(scopes.contains(Scope.READ))
+                .trade(scopes.contains(Scope.TRADE))
+                .withdraw(scopes.contains(Scope.WITHDRAW))
+                .oracle(scopes.contains(Scope.ORACLE))
+                .admin(scopes.contains(Scope.ADMIN));
+        return append(issue);
+    }
+
+    public AdminCommands revokeKey(int keyId) {
+        return append(list.begin(new RevokeKeyEncoder()).keyId(keyId));
+    }
+
+    /** Lists a market or changes its parameters. */
+    public AdminCommands setMarket(MarketParameters market) {
+        SetMarketEncoder encoder = list.begin(new SetMarketEncoder())
+                .marketId(checkMarketId(market.marketId()))
+                .symbol(WireFields.checkText("symbol", market.symbol(), SetMarketEncoder.symbolLength()))
+                .tickSizeNanos(market.tickSizeNanos())
+                .lotSizeNanos(market.lotSizeNanos())
+                .makerFeePpm(market.makerFeePpm())
+                .takerFeePpm(market.takerFeePpm())
+                .priceBandPpm(market.priceBandPpm())
+                .liquidationSlippagePpm(market.liquidationSlippagePpm())
+                .liquidationPenaltyPpm(market.liquidationPenaltyPpm())
+                .maxFundingRatePpm(market.maxFundingRatePpm())
+                .fundingIntervalMs(market.fundingIntervalMs())
+                .indexTimeoutMs(market.indexTimeoutMs())
+                .impactNotional(market.impactNotional())
+                .maxOrderLots(market.maxOrderLots())
+                .maxPositionLots(market.maxPositionLots());
+        SetMarketEncoder.TiersEncoder tiers = encoder.tiersCount(market.tiers().size());
+        market.tiers()
+                .forEach(
+                        tier -> tiers.next().minNotional(tier.minNotional()).initialMarginPpm(tier.initialMarginPpm()));
+        return append(encoder);
+    }
+
+    /** Sets the mode of a market, or of all markets for {@code marketId} 0. */
+    public AdminCommands setMarketMode(int marketId, MarketMode mode) {
+        return append(list.begin(new SetMarketModeEncoder())
+                .marketId(checkMarketId(marketId))
+                .mode(mode));
+    }
+
+    public AdminCommands setEpochSchedule(long anchorTimeMs, long epochLengthMs) {
+        return append(list.begin(new SetEpochScheduleEncoder())
+                .anchorTimeMs(anchorTimeMs)
+                .epochLengthMs(epochLengthMs));
+    }
+
+    public AdminCommands settleFunding(int marketId, long ratePpb) {
+        return append(list.begin(new SettleFundingEncoder())
+                .marketId(checkMarketId(marketId))
+                .ratePpb(ratePpb));
+    }
+
+    public AdminCommands setWithdrawalsPaused(boolean isPaused) {
+        return append(list.begin(new SetWithdrawalsPausedEncoder()).isPaused(isPaused ? Flag.YES : Flag.NO));
+    }
+
+    public int getCount() {
+        return list.getMessageCount();
+    }
+
+    /** Returns whether further commands belong in another list. */
+    public boolean isFull() {
+        return list.getLength() >= FULL_LENGTH;
+    }
+
+    byte[] toByteArray() {
+        return list.toByteArray();
+    }
+
+    private AdminCommands append(MessageEncoderFlyweight encoder) {
+        list.end(encoder);
+        return this;
+    }
+}

@@ -1,0 +1,146 @@
+package com.lucerna.exchange.client;
+
+import static com.lucerna.exchange.client.WireFields.checkClientOrderId;
+import static com.lucerna.exchange.client.WireFields.checkMarketId;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
+import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** A reusable batch of commands. They execute in the order added, and each gets its own result. */
+public final class Commands {
+    private final MessageListWriter list = new MessageListWriter();
+    private final PlaceOrderEncoder place = new PlaceOrderEncoder();
+    private final PlaceConditionalOrderEncoder placeConditional = new PlaceConditionalOrderEncoder();
+    private final CancelOrderEncoder cancel = new CancelOrderEncoder();
+    private final AmendOrderEncoder amend = new AmendOrderEncoder();
+
+    public Commands placeOrder(OrderRequest order) {
+        if (order.triggerKind == TriggerKind.NONE && order.timeInForce != TimeInForce.GTD) {
+            encodeFlags(list.begin(place).flags(), order);
+            return append(place.marketId(checkMarketId(order.marketId))
+                    .side(order.side)
+                    .timeInForce(order.timeInForce)
+                    .selfTrade(order.selfTradeMode)
+                    .priceTicks(order.priceTicks)
+                    .quantityLots(order.quantityLots)
+                    .clientOrderId((CharSequence) checkClientOrderId(order.clientOrderId)));
+        }
+        encodeFlags(list.begin(placeConditional).flags(), order);
+        return append(placeConditional
+                .triggerKind(order.triggerKind)
+                .triggerPriceTicks(order.triggerPriceTicks)
+                .expireTimeMs(order.expireTimeMs)
+                .marketId(checkMarketId(order.marketId))
+                .side(order.side)
+                .timeInForce(order.timeInForce)
+                .selfTrade(order.selfTradeMode)
+                .priceTicks(order.priceTicks)
+                .quantityLots(order.quantityLots)
+                .clientOrderId((CharSequence) checkClientOrderId(order.clientOrderId)));
+    }
+
+    private static void encodeFlags(OrderFlagsEncoder flags, OrderRequest order) {
+        flags.postOnly(order.isPostOnly).reduceOnly(order.isReduceOnly).market(order.isMarket);
+    }
+
+    public Commands cancelOrder(long orderId) {
+        return cancelOrder(orderId, "");
+    }
+
+    /** Cancels the order {@code orderId}, or if that is 0, the one with {@code clientOrderId}. */
+    public Commands cancelOrder(long orderId, String clientOrderId) {
+        return append(
+                list.begin(cancel).orderId(orderId).clientOrderId((CharSequence) checkClientOrderId(clientOrderId)));
+    }
+
+    /** Sets the price and the total quantity, fills included; 0 keeps the present value. */
+    public Commands amendOrder(long orderId, long priceTicks, long quantityLots) {
+        return amendOrder(orderId, "", priceTicks, quantityLots);
+    }
+
+    public Commands amendOrder(long orderId, String clientOrderId, long priceTicks, long quantityLots) {
+        return append(list.begin(amend)
+                .orderId(orderId)
+                .priceTicks(priceTicks)
+                .quantityLots(quantityLots)
+                .clientOrderId((CharSequence) checkClientOrderId(clientOrderId)));
+    }
+
+    /** Cancels the account's orders in a market, or in all markets for {@code marketId} 0. */
+    public Commands cancelAllOrders(int marketId, SideFilter side) {
+        return append(list.begin(new MassCancelEncoder())
+                .marketId(checkMarketId(marketId))
+                .side(side));
+    }
+
+    /** Cancels the account's orders unless called again within {@code timeoutMs}; 0 disarms the switch. */
+    public Commands setDeadManSwitch(int marketId, long timeoutMs) {
+        return append(list.begin(new SetDeadManSwitchEncoder())
+                .marketId(checkMarketId(marketId))
+                .timeoutMs(timeoutMs));
+    }
+
+    /** Debits {@code amount} cash units, which the registry pays once a checkpoint covers them. */
+    public Commands withdraw(long amount) {
+        return append(list.begin(new WithdrawEncoder()).amount(amount));
+    }
+
+    /** Reports index prices as one source. Needs the oracle scope. */
+    public Commands reportPrices(int[] marketIds, long[] priceTicks) {
+        ReportPricesEncoder report = list.begin(new ReportPricesEncoder());
+        ReportPricesEncoder.PricesEncoder prices = report.pricesCount(marketIds.length);
+        for (int index = 0; index < marketIds.length; index++) {
+            prices.next().marketId(checkMarketId(marketIds[index])).priceTicks(priceTicks[index]);
+        }
+        return append(report);
+    }
+
+    /** Signs {@code commands} and adds them as one command. Needs the admin scope. */
+    public Commands administer(AdminCommands commands, AdminSigner signer) {
+        byte[] commandBytes = commands.toByteArray();
+        long adminSequence = signer.allocateSequence();
+        byte[] signature = signer.signCommands(adminSequence, commandBytes);
+        AdministerEncoder administer = list.begin(new AdministerEncoder()).adminSequence(adminSequence);
+        administer.putSignature(signature, 0, signature.length);
+        return append(administer.putCommands(commandBytes, 0, commandBytes.length));
+    }
+
+    public int getCount() {
+        return list.getMessageCount();
+    }
+
+    /** Returns the encoded commands, to which a caller may append messages of its own. */
+    public MessageListWriter getList() {
+        return list;
+    }
+
+    void checkFrameLimits() {
+        if (getCount() < 1
+                || getCount() > Limits.MAX_COMMANDS_PER_FRAME
+                || list.getLength() > Limits.MAX_COMMAND_LIST_BYTES) {
+            throw new IllegalArgumentException(
+                    "a batch of commandCount=" + getCount() + " and length=" + list.getLength()
+                            + " is outside the limits of 1 to " + Limits.MAX_COMMANDS_PER_FRAME + " commands and "
+                            + Limits.MAX_COMMAND_LIST_BYTES + " bytes");
+        }
+    }
+
+    private Commands append(MessageEncoderFlyweight encoder) {
+        list.end(encoder);
+        return this;
+    }
+}

@@ -1,0 +1,315 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
+import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.LogoutEncoder;
+import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadRefusedDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
+import com.lucerna.exchange.transport.Link;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One exactly-once session. It reconnects, resends what is unanswered and resumes its subscriptions by itself, and
+ * allocates nothing per request. Use it only on the thread of its {@link SessionGroup}; {@link ExchangeClient} is the
+ * thread-safe interface.
+ */
+public final class ExchangeSession {
+    /** Returned by {@link #submit} when it takes nothing. */
+    public static final long NOT_SUBMITTED = -1;
+
+    private static final int HEARTBEAT_INTERVAL_MS = 5_000;
+    private static final int IDLE_TIMEOUT_MS = 15_000;
+
+    private final SessionGroup group;
+    private final SessionOptions options;
+    private final SessionListener listener;
+    private final FrameCodecs codecs;
+    private final GatewayConnector connector;
+    private final RequestSender requests;
+    private final PendingReads reads;
+    private final Subscriptions subscriptions;
+    private boolean hasLoggedIn;
+    private boolean isClosed;
+    private boolean isFlushScheduled;
+    private int accountId;
+    private long logTimeOffsetMs;
+    private long lastSendMs;
+    private long lastReceiveMs;
+    /** The later of the last frame received and the last time at which the gateway owed no reply. */
+    private long silenceStartMs;
+
+    ExchangeSession(SessionGroup group, SessionOptions options, SessionListener listener) {
+        this.group = group;
+        this.options = options;
+        this.listener = listener;
+        this.codecs = group.codecs;
+        this.connector = new GatewayConnector(this, group, options);
+        this.requests = new RequestSender(codecs, listener);
+        this.reads = new PendingReads(codecs, listener);
+        this.subscriptions = new Subscriptions(codecs, listener);
+    }
+
+    /** Goes online at the next gateway, or moves there if it is online. */
+    public void connect() {
+        if (!isClosed) {
+            connector.startConnecting();
+        }
+    }
+
+    /**
+     * Submits a batch, which is logged and executed together, and clears {@code commands}.
+     *
+     * @return the sequence number of the first command, or {@link #NOT_SUBMITTED} before the first login, after
+     *     {@link #close()} and when too many requests are pending
+     */
+    public long submit(Commands commands) {
+        MessageListWriter list = commands.getList();
+        try {
+            commands.checkFrameLimits();
+            if (!hasLoggedIn
+                    || isClosed
+                    || requests.getPendingCount() + list.getMessageCount() > options.maxPendingRequests()) {
+                return NOT_SUBMITTED;
+            }
+            scheduleFlush();
+            return requests.appendBatch(list, getLogTimeMs() + options.requestLifetimeMs(), group.getNowMs());
+        } finally {
+            list.clear();
+        }
+    }
+
+    /** Sends a query made by {@link Queries}, and returns the id that its reply or refusal will carry. */
+    public long read(byte[] query) {
+        scheduleFlush();
+        return reads.addRead(query, group.getNowMs(), connector.getLink());
+    }
+
+    /**
+     * Subscribes to a stream. One session takes either {@code ACCOUNT} or {@code FILLS}, both with market 0.
+     *
+     * @param fromSequence the first event expected, or 0 for the next one
+     */
+    public void subscribe(FeedKind feed, int marketId, long fromSequence) {
+        scheduleFlush();
+        subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, connector.getLink());
+    }
+
+    /** Subscribes to the conflated feed: the best {@code levelCount} levels, at most once in {@code intervalMs}. */
+    public void subscribeDepth(int marketId, int levelCount, int intervalMs) {
+        scheduleFlush();
+        subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
+    }
+
+    public void unsubscribe(FeedKind feed, int marketId) {
+        scheduleFlush();
+        subscriptions.removeSubscription(feed, marketId, connector.getLink());
+    }
+
+    /** Goes offline until {@link #connect()}, without cancel-on-disconnect. Unanswered requests are kept. */
+    public void logOut() {
+        flush();
+        Link link = detachLink();
+        if (link != null) {
+            codecs.sendMessage(link, codecs.writer.begin(new LogoutEncoder()));
+            link.close();
+        }
+    }
+
+    /**
+     * Goes offline until {@link #connect()} without telling the gateway, and returns the link, which the caller closes.
+     * This is how a test stages a lost or a silent connection.
+     */
+    public @Nullable Link detachLink() {
+        return connector.detachLink();
+    }
+
+    /** Returns the present link, or null while there is none. */
+    public @Nullable Link getLink() {
+        return connector.getLink();
+    }
+
+    /** Logs out for good. Requests that were sent and not answered are reported as unknown. */
+    public void close() {
+        if (!isClosed) {
+            logOut();
+            isClosed = true;
+            expireHeldRequests(Long.MAX_VALUE);
+        }
+    }
+
+    public boolean isConnected() {
+        return connector.getLink() != null;
+    }
+
+    public boolean hasLoggedIn() {
+        return hasLoggedIn;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public int getAccountId() {
+        return accountId;
+    }
+
+    /** Returns the index in {@link SessionOptions#gateways()} of the gateway in use or being tried. */
+    public int getGatewayIndex() {
+        return connector.getGatewayIndex();
+    }
+
+    /** Returns the number of requests from the oldest one without a final outcome to the newest. */
+    public int getPendingCount() {
+        return requests.getPendingCount();
+    }
+
+    public long getResentCount() {
+        return requests.getResentCount();
+    }
+
+    /** Returns an estimate of the exchange's log time, in Unix milliseconds. */
+    public long getLogTimeMs() {
+        return group.getNowMs() + logTimeOffsetMs;
+    }
+
+    private void scheduleFlush() {
+        if (!isAwaitingReply()) {
+            silenceStartMs = group.getNowMs();
+        }
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            group.scheduleFlush(this);
+        }
+    }
+
+    private boolean isAwaitingReply() {
+        return requests.isAwaitingReply() || !reads.isEmpty();
+    }
+
+    void flush() {
+        isFlushScheduled = false;
+        Link link = connector.getLink();
+        if (link != null) {
+            requests.sendWaiting(link);
+            link.flush();
+            lastSendMs = group.getNowMs();
+        }
+    }
+
+    void runTimers() {
+        long nowMs = group.getNowMs();
+        connector.runTimers(nowMs);
+        Link link = connector.getLink();
+        if (link == null) {
+            expireHeldRequests(nowMs - options.holdTimeoutMs());
+        } else if (nowMs - lastReceiveMs > IDLE_TIMEOUT_MS
+                || (isAwaitingReply() && nowMs - silenceStartMs > options.responseTimeoutMs())) {
+            connector.replaceLink("the gateway was silent for " + (nowMs - lastReceiveMs) + " ms");
+        } else {
+            if (requests.hasWaiting() && !requests.isAwaitingReply()) {
+                // The window is full of requests whose outcome is unknown.
+                requests.refuseUnsent(nowMs - options.holdTimeoutMs(), Refusal.NO_MAJORITY);
+            }
+            if (nowMs - lastSendMs >= HEARTBEAT_INTERVAL_MS) {
+                codecs.sendMessage(link, codecs.writer.begin(codecs.heartbeat));
+                scheduleFlush();
+            }
+        }
+    }
+
+    private void expireHeldRequests(long submitTimeMs) {
+        requests.reportSentAsUnknown(submitTimeMs);
+        requests.refuseUnsent(submitTimeMs, Refusal.NOT_CONNECTED);
+        reads.refuseReads(submitTimeMs, Refusal.NOT_CONNECTED);
+    }
+
+    void handleLogin(Link link, LoginReplyDecoder reply) {
+        if (!hasLoggedIn) {
+            hasLoggedIn = true;
+            requests.startAfter(reply.lastSequence());
+        } else if (reply.lastSequence() > requests.getHighestSentSequence()) {
+            handleFailure("another client used this session up to sequence=" + reply.lastSequence());
+            return;
+        }
+        accountId = reply.accountId();
+        lastReceiveMs = group.getNowMs();
+        silenceStartMs = lastReceiveMs;
+        logTimeOffsetMs = reply.timeMs() - lastReceiveMs;
+        requests.restartSending(reply.windowSize());
+        requests.sendWaiting(link);
+        reads.resendAll(link);
+        subscriptions.resendAll(link);
+        scheduleFlush();
+        listener.onLogin(reply);
+    }
+
+    void handleDisconnect(String reason) {
+        listener.onDisconnect(reason);
+    }
+
+    void handleFailure(String reason) {
+        Link link = detachLink();
+        if (link != null) {
+            link.close();
+        }
+        close();
+        listener.onFailure(reason);
+    }
+
+    void handleFrame(DirectBuffer buffer, int offset, int length) {
+        lastReceiveMs = group.getNowMs();
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (Subscriptions.isEvent(templateId)) {
+            subscriptions.handleEvent(templateId, buffer, offset, length);
+            return;
+        }
+        silenceStartMs = lastReceiveMs;
+        switch (templateId) {
+            case ResultDecoder.TEMPLATE_ID ->
+                requests.handleResult(Messages.wrapDecoder(codecs.result, buffer, offset));
+            case RefusedDecoder.TEMPLATE_ID -> {
+                RefusedDecoder refused = Messages.wrapDecoder(codecs.refused, buffer, offset);
+                for (int index = 0; index < refused.count(); index++) {
+                    requests.handleRefusal(
+                            refused.firstSequence() + index,
+                            Refusal.fromWire(refused.reason()),
+                            refused.retryAfterMs());
+                }
+            }
+            case OutcomeUnknownDecoder.TEMPLATE_ID -> {
+                var unknown = Messages.wrapDecoder(new OutcomeUnknownDecoder(), buffer, offset);
+                for (int index = 0; index < unknown.count(); index++) {
+                    requests.handleUnknown(unknown.firstSequence() + index);
+                }
+            }
+            case ReadReplyDecoder.TEMPLATE_ID ->
+                reads.handleReply(Messages.wrapDecoder(codecs.readReply, buffer, offset));
+            case ReadRefusedDecoder.TEMPLATE_ID -> {
+                var refused = Messages.wrapDecoder(new ReadRefusedDecoder(), buffer, offset);
+                reads.handleRefusal(refused.readId(), Refusal.fromWire(refused.reason()));
+            }
+            case SubscriptionReplyDecoder.TEMPLATE_ID ->
+                subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
+            case HeartbeatDecoder.TEMPLATE_ID ->
+                logTimeOffsetMs = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
+                                .timeMs()
+                        - lastReceiveMs;
+            case DrainingDecoder.TEMPLATE_ID -> connector.startConnecting();
+            case ClosingDecoder.TEMPLATE_ID -> connector.replaceLink(GatewayConnector.describeClosing(buffer, offset));
+            default -> {}
+        }
+        if (requests.hasWaiting()) {
+            scheduleFlush();
+        }
+    }
+}

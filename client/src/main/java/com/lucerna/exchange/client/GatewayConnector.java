@@ -1,0 +1,211 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
+import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HelloDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a gateway and logs in, with backoff. The session's present link stays in use until the new login is accepted,
+ * so that leaving a draining gateway does not look like a disconnect.
+ */
+final class GatewayConnector implements LinkListener {
+    private static final int MIN_BACKOFF_MS = 20;
+    private static final int MAX_BACKOFF_MS = 500;
+    /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
+    private static final int CONNECT_TIMEOUT_FACTOR = 2;
+    /**
+     * A first login exceeds the previous client's connection number by far, and each reconnect adds one. So a client
+     * whose slot was taken over is told that it is stale, and never mistakes the other client's results for its own.
+     */
+    private static final long TAKEOVER_MARGIN = 1_000_000;
+
+    private final ExchangeSession session;
+    private final SessionGroup group;
+    private final SessionOptions options;
+    private @Nullable Link candidate;
+    private @Nullable Link established;
+    private boolean isConnecting;
+    private int gatewayIndex;
+    private int failureCount;
+    private long deadlineMs;
+    private long connectionNumber;
+
+    GatewayConnector(ExchangeSession session, SessionGroup group, SessionOptions options) {
+        this.session = session;
+        this.group = group;
+        this.options = options;
+        this.gatewayIndex = options.gateways().size() - 1;
+    }
+
+    /** Starts on the next gateway, unless an attempt is under way. */
+    void startConnecting() {
+        if (!isConnecting) {
+            isConnecting = true;
+            failureCount = 0;
+            startAttempt();
+        }
+    }
+
+    /** Stops connecting, and returns the established link, whose events are ignored from now on. */
+    @Nullable
+    Link detachLink() {
+        isConnecting = false;
+        closeCandidate();
+        Link link = established;
+        established = null;
+        return link;
+    }
+
+    @Nullable
+    Link getLink() {
+        return established;
+    }
+
+    int getGatewayIndex() {
+        return gatewayIndex;
+    }
+
+    void runTimers(long nowMs) {
+        if (isConnecting && nowMs >= deadlineMs) {
+            if (candidate == null) {
+                startAttempt();
+            } else {
+                failAttempt("the login timed out");
+            }
+        }
+    }
+
+    /** Closes the established link and looks for another gateway. */
+    void replaceLink(String reason) {
+        Link link = established;
+        if (link != null) {
+            established = null;
+            link.close();
+            startConnecting();
+            session.handleDisconnect(reason);
+        }
+    }
+
+    private void startAttempt() {
+        gatewayIndex = (gatewayIndex + 1) % options.gateways().size();
+        deadlineMs = group.getNowMs() + (long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR;
+        candidate = group.network.connect(options.gateways().get(gatewayIndex), LinkKind.CLIENT, this);
+    }
+
+    private void failAttempt(String reason) {
+        closeCandidate();
+        InetSocketAddress address = options.gateways().get(gatewayIndex);
+        int completedRounds = ++failureCount / options.gateways().size();
+        if (completedRounds == 0) {
+            startAttempt();
+        } else {
+            int backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(completedRounds, Byte.SIZE));
+            deadlineMs = group.getNowMs() + group.random.nextInt(backoffMs / 2, backoffMs);
+        }
+        if (established == null) {
+            session.handleDisconnect("gateway " + address.getHostString() + ":" + address.getPort() + ": " + reason);
+        }
+    }
+
+    private void closeCandidate() {
+        Link link = candidate;
+        candidate = null;
+        if (link != null) {
+            link.close();
+        }
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        // The gateway speaks first.
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+        if (link == established) {
+            session.handleFrame(buffer, offset, length);
+        } else if (link == candidate) {
+            switch (Messages.getTemplateId(buffer, offset)) {
+                case HelloDecoder.TEMPLATE_ID ->
+                    sendLogin(link, Messages.wrapDecoder(new HelloDecoder(), buffer, offset));
+                case LoginReplyDecoder.TEMPLATE_ID ->
+                    handleLoginReply(link, Messages.wrapDecoder(new LoginReplyDecoder(), buffer, offset));
+                case ClosingDecoder.TEMPLATE_ID -> failAttempt(describeClosing(buffer, offset));
+                case DrainingDecoder.TEMPLATE_ID -> failAttempt("it is draining");
+                default -> {}
+            }
+        }
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void onClose(Link link, String reason) {
+        if (link == established) {
+            replaceLink(reason);
+        } else if (link == candidate) {
+            failAttempt(reason);
+        }
+    }
+
+    static String describeClosing(DirectBuffer buffer, int offset) {
+        ClosingDecoder closing = Messages.wrapDecoder(new ClosingDecoder(), buffer, offset);
+        return closing.reason() + " " + closing.message();
+    }
+
+    private void sendLogin(Link link, HelloDecoder hello) {
+        connectionNumber = session.hasLoggedIn()
+                ? connectionNumber + 1
+                : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(group.epochClock.time()));
+        byte[] challenge = new byte[HelloDecoder.challengeLength()];
+        hello.getChallenge(challenge, 0, challenge.length);
+        LoginEncoder login = group.codecs
+                .writer
+                .begin(new LoginEncoder())
+                .keyId(options.apiKey().keyId())
+                .slot(options.slot())
+                .cancelOnDisconnect(options.cancelOnDisconnect() ? Flag.YES : Flag.NO)
+                .connectionNumber(connectionNumber);
+        byte[] proof = options.apiKey().computeLoginProof(challenge, group.codecs.writer.getBuffer(), 0);
+        login.putProof(proof, 0, proof.length);
+        group.codecs.sendMessage(link, login);
+        link.flush();
+    }
+
+    private void handleLoginReply(Link link, LoginReplyDecoder reply) {
+        switch (reply.status()) {
+            case ACCEPTED -> {
+                candidate = null;
+                Link previous = detachLink();
+                if (previous != null) {
+                    previous.close();
+                }
+                established = link;
+                session.handleLogin(link, reply);
+            }
+            case UNAVAILABLE -> failAttempt("the cluster is unavailable");
+            case STALE_CONNECTION -> {
+                if (session.hasLoggedIn()) {
+                    session.handleFailure("another client logged in with keyId="
+                            + options.apiKey().keyId() + " slot=" + options.slot());
+                } else {
+                    connectionNumber = reply.connectionNumber() + TAKEOVER_MARGIN;
+                    failAttempt("the connection number was stale");
+                }
+            }
+            default ->
+                session.handleFailure("login with keyId=" + options.apiKey().keyId() + " failed: " + reply.status());
+        }
+    }
+}

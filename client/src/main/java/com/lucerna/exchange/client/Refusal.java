@@ -1,0 +1,24 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
+
+/** Why a request or a read was refused. A refused request never takes effect. */
+public enum Refusal {
+    NO_MAJORITY,
+    OVERLOADED,
+    RATE_LIMITED,
+    DISK_FULL,
+    /** The SDK had no connection, and never sent the request. */
+    NOT_CONNECTED,
+    /** The request was resent after the session had moved past its sequence number. */
+    NOT_EXECUTED;
+
+    static Refusal fromWire(RefusalReason reason) {
+        return switch (reason) {
+            case NO_MAJORITY -> NO_MAJORITY;
+            case RATE_LIMITED -> RATE_LIMITED;
+            case DISK_FULL -> DISK_FULL;
+            default -> OVERLOADED;
+        };
+    }
+}

@@ -1,0 +1,92 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.transport.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.EpochClock;
+import org.agrona.concurrent.NanoClock;
+
+/** Drives any number of sessions on one thread: polls their network, flushes their output and runs their timers. */
+public final class SessionGroup implements Agent {
+    private static final long TIMER_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    final Network network;
+    final EpochClock epochClock;
+    final RandomGenerator random;
+    final FrameCodecs codecs = new FrameCodecs();
+
+    private final NanoClock nanoClock;
+    private final List<ExchangeSession> sessions = new ArrayList<>();
+    private final ArrayDeque<ExchangeSession> unflushedSessions = new ArrayDeque<>();
+    private long nowNs;
+    private long lastTimerNs;
+    private int timerIndex;
+
+    public SessionGroup(Network network, NanoClock nanoClock, EpochClock epochClock, RandomGenerator random) {
+        this.network = network;
+        this.nanoClock = nanoClock;
+        this.epochClock = epochClock;
+        this.random = random;
+        this.nowNs = nanoClock.nanoTime();
+        this.lastTimerNs = nowNs;
+    }
+
+    /** Creates a session, which stays offline until {@link ExchangeSession#connect()}. */
+    public ExchangeSession createSession(SessionOptions options, SessionListener listener) {
+        var session = new ExchangeSession(this, options, listener);
+        sessions.add(session);
+        return session;
+    }
+
+    @Override
+    public int doWork() {
+        nowNs = nanoClock.nanoTime();
+        int workCount = flush() + network.poll();
+        runTimers();
+        return workCount + flush();
+    }
+
+    /** Writes what the sessions have submitted, and returns their count. {@link #doWork()} does this too. */
+    public int flush() {
+        int sessionCount = 0;
+        for (ExchangeSession session; (session = unflushedSessions.poll()) != null; sessionCount++) {
+            session.flush();
+        }
+        return sessionCount;
+    }
+
+    /** Visits each session once a period, a few at a time, so that a large group causes no pause. */
+    private void runTimers() {
+        long stepNs = Math.max(1, TIMER_PERIOD_NS / Math.max(1, sessions.size()));
+        lastTimerNs = Math.max(lastTimerNs, nowNs - TIMER_PERIOD_NS);
+        while (nowNs - lastTimerNs >= stepNs && !sessions.isEmpty()) {
+            lastTimerNs += stepNs;
+            timerIndex = timerIndex + 1 < sessions.size() ? timerIndex + 1 : 0;
+            ExchangeSession session = sessions.get(timerIndex);
+            if (session.isClosed()) {
+                sessions.set(timerIndex, sessions.getLast());
+                sessions.removeLast();
+            } else {
+                session.runTimers();
+            }
+        }
+    }
+
+    void scheduleFlush(ExchangeSession session) {
+        unflushedSessions.add(session);
+    }
+
+    /** Returns the monotonic time at the start of the duty cycle. */
+    long getNowMs() {
+        return Math.floorDiv(nowNs, 1_000_000);
+    }
+
+    @Override
+    public String roleName() {
+        return "client";
+    }
+}

@@ -1,0 +1,48 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Receives the events of one session on its group's thread. Decoders and buffers are valid only during the call. A
+ * callback may call the session.
+ */
+public interface SessionListener {
+    /** Called after each accepted login. Unanswered requests, reads and subscriptions have been resent. */
+    default void onLogin(LoginReplyDecoder reply) {}
+
+    /** Called when the connection or an attempt at one is lost. The session reconnects by itself. */
+    default void onDisconnect(String reason) {}
+
+    /** Called when the session gives up for good: its key is not accepted, or another client took its slot. */
+    default void onFailure(String reason) {}
+
+    /** The final outcome of a request that was logged and executed, which may be a business reject. */
+    default void onResult(ResultDecoder result) {}
+
+    /** The final outcome of a request that never takes effect. */
+    default void onRefused(long sequence, Refusal refusal, int retryAfterMs) {}
+
+    /** The request may or may not take effect. {@link #onResult} or {@link #onRefused} follows when that is known. */
+    default void onOutcomeUnknown(long sequence) {}
+
+    /** Delivers the reply message to a read, which reflects the state at the input {@code position}. */
+    default void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {}
+
+    default void onReadRefused(long readId, Refusal refusal) {}
+
+    /** Called when a subscription starts or resumes, or with {@code isAccepted} false when it is rejected. */
+    default void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {}
+
+    /** Delivers an event of a stream, or a {@code DepthReply} of the conflated feed. */
+    default void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {}
+
+    /**
+     * Reports that events are missing before the next one, so the client must read a snapshot.
+     *
+     * @param isMarked false if the gateway did not announce the gap, which breaks promise P3
+     */
+    default void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {}
+}

@@ -1,0 +1,155 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscribeEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
+import com.lucerna.exchange.transport.Link;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The subscriptions of a session: follows each stream's sequence number, and resumes from it after a reconnect. */
+final class Subscriptions {
+    private static final class Subscription {
+        final FeedKind feed;
+        final int marketId;
+        final int levelCount;
+        final int intervalMs;
+        /** 0 until an event or the gateway names it. */
+        long nextSequence;
+
+        boolean hasStarted;
+        /** Events before the reply belong to a subscription that this one replaced. */
+        boolean isAwaitingReply = true;
+
+        Subscription(FeedKind feed, int marketId, long nextSequence, int levelCount, int intervalMs) {
+            this.feed = feed;
+            this.marketId = marketId;
+            this.nextSequence = nextSequence;
+            this.levelCount = levelCount;
+            this.intervalMs = intervalMs;
+        }
+    }
+
+    private static final int SEQUENCE_OFFSET = Messages.HEADER_BYTES;
+    /** Every market event, and {@code DepthReply}, has its market id after the sequence number. */
+    private static final int MARKET_ID_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
+
+    private static final int FIRST_ACCOUNT_TEMPLATE_ID = OrderEventDecoder.TEMPLATE_ID;
+
+    private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
+    private final FrameCodecs codecs;
+    private final SessionListener listener;
+
+    Subscriptions(FrameCodecs codecs, SessionListener listener) {
+        this.codecs = codecs;
+        this.listener = listener;
+    }
+
+    void addSubscription(
+            FeedKind feed, int marketId, long fromSequence, int levelCount, int intervalMs, @Nullable Link link) {
+        var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs);
+        subscriptions.put(computeKey(feed, marketId), subscription);
+        if (link != null) {
+            sendSubscribe(link, subscription);
+        }
+    }
+
+    void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
+        if (subscriptions.remove(computeKey(feed, marketId)) != null && link != null) {
+            codecs.sendMessage(
+                    link,
+                    codecs.writer.begin(new UnsubscribeEncoder()).feed(feed).marketId(marketId));
+        }
+    }
+
+    void resendAll(Link link) {
+        for (Subscription subscription : subscriptions.values()) {
+            sendSubscribe(link, subscription);
+        }
+    }
+
+    private void sendSubscribe(Link link, Subscription subscription) {
+        subscription.isAwaitingReply = true;
+        codecs.sendMessage(
+                link,
+                codecs.writer
+                        .begin(new SubscribeEncoder())
+                        .feed(subscription.feed)
+                        .marketId(subscription.marketId)
+                        .fromSequence(subscription.nextSequence)
+                        .levelCount(subscription.levelCount)
+                        .intervalMs(subscription.intervalMs));
+    }
+
+    void handleReply(SubscriptionReplyDecoder reply) {
+        FeedKind feed = reply.feed();
+        int marketId = reply.marketId();
+        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        if (subscription == null) {
+            return;
+        }
+        if (reply.status() == SubscriptionStatus.REJECTED) {
+            subscriptions.remove(computeKey(feed, marketId));
+            listener.onSubscription(feed, marketId, false);
+            return;
+        }
+        // A stream that had no sequence number yet cannot be resumed, so events may have been missed.
+        boolean isBlindResume = subscription.hasStarted && subscription.nextSequence == 0 && feed != FeedKind.DEPTH;
+        boolean hasGap = reply.status() == SubscriptionStatus.GAP || isBlindResume;
+        if (feed != FeedKind.FILLS && (hasGap || subscription.nextSequence == 0)) {
+            subscription.nextSequence = reply.nextSequence();
+        }
+        subscription.hasStarted = true;
+        if (subscription.isAwaitingReply) {
+            subscription.isAwaitingReply = false;
+            listener.onSubscription(feed, marketId, true);
+        }
+        if (hasGap) {
+            listener.onStreamGap(feed, marketId, true);
+        }
+    }
+
+    void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
+        Subscription subscription = findSubscription(templateId, buffer, offset);
+        if (subscription == null || subscription.isAwaitingReply) {
+            return;
+        }
+        if (subscription.feed == FeedKind.MARKET || subscription.feed == FeedKind.ACCOUNT) {
+            long sequence = buffer.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
+            long expectedSequence = subscription.nextSequence;
+            subscription.nextSequence = sequence + 1;
+            if (expectedSequence != 0 && sequence != expectedSequence) {
+                listener.onStreamGap(subscription.feed, subscription.marketId, false);
+            }
+        }
+        listener.onEvent(subscription.feed, templateId, buffer, offset, length);
+    }
+
+    private @Nullable Subscription findSubscription(int templateId, DirectBuffer buffer, int offset) {
+        if (templateId == DepthReplyDecoder.TEMPLATE_ID || templateId < FIRST_ACCOUNT_TEMPLATE_ID) {
+            FeedKind feed = templateId == DepthReplyDecoder.TEMPLATE_ID ? FeedKind.DEPTH : FeedKind.MARKET;
+            int marketId = buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
+            return subscriptions.get(computeKey(feed, marketId));
+        }
+        Subscription account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
+        return account != null ? account : subscriptions.get(computeKey(FeedKind.FILLS, 0));
+    }
+
+    static boolean isEvent(int templateId) {
+        return (templateId >= BookEventDecoder.TEMPLATE_ID && templateId < AccountQueryDecoder.TEMPLATE_ID)
+                || templateId == DepthReplyDecoder.TEMPLATE_ID;
+    }
+
+    private static int computeKey(FeedKind feed, int marketId) {
+        return feed.value() << Short.SIZE | marketId;
+    }
+}
