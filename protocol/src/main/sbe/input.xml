@@ -9,6 +9,7 @@
       <validValue name="STALE_CONNECTION">0</validValue>
       <validValue name="OUT_OF_ORDER">1</validValue>
       <validValue name="WINDOW_FULL">2</validValue>
+      <validValue name="MALFORMED">3</validValue>
     </enum>
     <enum name="SessionEndReason" encodingType="uint8">
       <validValue name="SUPERSEDED">0</validValue>
@@ -33,8 +34,8 @@
   <!-- commands is a message list with consecutive sequence numbers from firstSequence. The previous number forwarded
        on this connection is firstSequence - 1 - skippedCount. Numbers up to the last one of the session are resends
        and get their stored Result; the others execute only if that previous number is the last one of the session.
-       The client holds every result up to firstSequence - 1 - unconfirmedCount, and the engine discards those. After
-       expiresAtMs a request takes its number and gets EXPIRED. -->
+       The client holds every result up to firstSequence - 1 - unconfirmedCount, and the engine discards those. After a
+       nonzero expiresAtMs a request takes its number and gets EXPIRED. -->
   <sbe:message name="RequestsInput" id="102">
     <field name="sessionId" id="1" type="int32"/>
     <field name="connectionId" id="2" type="int32"/>

@@ -101,6 +101,7 @@
       <validValue name="DISCONNECT">12</validValue>
       <validValue name="LIQUIDATION">13</validValue>
       <validValue name="TRIGGER_REJECTED">14</validValue>
+      <validValue name="MATCH_LIMIT">15</validValue>
     </enum>
     <enum name="FillKind" encodingType="uint8">
       <validValue name="MAKER">0</validValue>
@@ -112,7 +113,6 @@
       <validValue name="DEPOSIT">0</validValue>
       <validValue name="WITHDRAWAL">1</validValue>
       <validValue name="FUNDING">2</validValue>
-      <validValue name="LIQUIDATION_PENALTY">3</validValue>
       <validValue name="INSURANCE">4</validValue>
     </enum>
     <enum name="BookAction" encodingType="uint8">
@@ -160,7 +160,7 @@
     <field name="quantityLots" id="3" type="int64"/>
     <data name="clientOrderId" id="4" type="ShortText"/>
   </sbe:message>
-  <!-- marketId 0 means all markets. -->
+  <!-- marketId 0 means all markets. The Result value counts the orders; their events follow in slices. -->
   <sbe:message name="MassCancel" id="5">
     <field name="marketId" id="1" type="uint16"/>
     <field name="side" id="2" type="SideFilter"/>
@@ -209,7 +209,9 @@
     <field name="keyId" id="1" type="int32"/>
   </sbe:message>
   <!-- Lists a market or changes its parameters. One lot at a price of one tick is worth tickSizeNanos * lotSizeNanos
-       / 10^12 cash units, which must be a positive integer; neither size can change. The first tier starts at 0. -->
+       / 10^12 cash units, which must be a positive integer; neither size can change. The first tier starts at 0.
+       maxPriceTicks * maxPositionLots * that value is at most 2^53; maxPriceTicks 0 selects the largest such price.
+       maxBasisPpm bounds the distance of the mark from the index. -->
   <sbe:message name="SetMarket" id="23">
     <field name="marketId" id="1" type="uint16"/>
     <field name="symbol" id="2" type="Symbol"/>
@@ -226,6 +228,10 @@
     <field name="impactNotional" id="13" type="int64"/>
     <field name="maxOrderLots" id="14" type="int64"/>
     <field name="maxPositionLots" id="15" type="int64"/>
+    <field name="maxPriceTicks" id="19" type="int64"/>
+    <field name="maxOpenInterestLots" id="20" type="int64"/>
+    <field name="maxBasisPpm" id="21" type="int32"/>
+    <field name="minSourceCount" id="22" type="int32"/>
     <group name="tiers" id="16">
       <field name="minNotional" id="17" type="int64"/>
       <field name="initialMarginPpm" id="18" type="int32"/>
@@ -248,6 +254,10 @@
   </sbe:message>
   <sbe:message name="SetWithdrawalsPaused" id="27">
     <field name="isPaused" id="1" type="Flag"/>
+  </sbe:message>
+  <!-- The time from a lost connection to cancel-on-disconnect. -->
+  <sbe:message name="SetDisconnectGrace" id="28">
+    <field name="graceMs" id="1" type="int64"/>
   </sbe:message>
 
   <!-- ===== Result (40), on the GATEWAY route ===== -->
@@ -278,7 +288,7 @@
     <field name="priceTicks" id="6" type="int64"/>
     <field name="remainingLots" id="7" type="int64"/>
   </sbe:message>
-  <!-- Also reduces or removes the maker order. The sequence is the trade id. -->
+  <!-- Also reduces or removes the maker order, unless kind is DELEVERAGE. The sequence is the trade id. -->
   <sbe:message name="TradeEvent" id="51">
     <field name="sequence" id="1" type="int64"/>
     <field name="marketId" id="2" type="uint16"/>
@@ -322,7 +332,8 @@
     <field name="filledLots" id="11" type="int64"/>
     <data name="clientOrderId" id="12" type="ShortText"/>
   </sbe:message>
-  <!-- positionLots, positionCost and cash are the values after the fill. -->
+  <!-- positionLots, positionCost and cash are the values after the fill. The fee of a LIQUIDATION fill is the penalty,
+       which goes to the insurance fund. -->
   <sbe:message name="FillEvent" id="61">
     <field name="sequence" id="1" type="int64"/>
     <field name="accountId" id="2" type="int32"/>
@@ -353,7 +364,7 @@
   <!-- Private queries (70-72) read the account of the session and are linearizable. -->
   <sbe:message name="AccountQuery" id="70">
   </sbe:message>
-  <!-- Open orders, at most 1,000 a page. marketId 0 means all markets. An empty cursor starts; the reply carries the
+  <!-- Open orders, at most 500 a page. marketId 0 means all markets. An empty cursor starts; the reply carries the
        next one, empty at the end. -->
   <sbe:message name="OrdersQuery" id="71">
     <field name="marketId" id="1" type="uint16"/>
@@ -453,6 +464,11 @@
       <field name="nextFundingTimeMs" id="23" type="int64"/>
       <field name="openInterestLots" id="24" type="int64"/>
       <field name="restingOrderCount" id="25" type="int64"/>
+      <field name="maxPriceTicks" id="31" type="int64"/>
+      <field name="maxOpenInterestLots" id="32" type="int64"/>
+      <field name="maxBasisPpm" id="33" type="int32"/>
+      <field name="minSourceCount" id="34" type="int32"/>
+      <field name="indexTimeMs" id="35" type="int64"/>
     </group>
     <group name="tiers" id="27">
       <field name="marketId" id="28" type="uint16"/>
