@@ -4,6 +4,7 @@
   <parent><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>lucerna-consensus</artifactId>
   <description>Raft as a sans-IO core: election, replication and recovery</description>
+  <properties><sbe.schemas>raft.xml</sbe.schemas></properties>
   <dependencies>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>

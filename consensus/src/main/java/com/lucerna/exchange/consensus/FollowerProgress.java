@@ -1,0 +1,59 @@
+package com.lucerna.exchange.consensus;
+
+/** What the leader knows about one follower in the current term. */
+final class FollowerProgress {
+    static final long UNKNOWN_INCARNATION = 0;
+
+    final int nodeId;
+    final LogReader reader;
+    final InFlightWindow window;
+
+    /** Replies echo it. Only a running incarnation can learn a new value, so older ones' replies are discarded. */
+    int streamId;
+
+    /** While probing, only empty requests are sent, until the follower confirms the entry before nextIndex. */
+    boolean isProbing;
+
+    long nextIndex;
+
+    /** The highest index that the present incarnation has reported as matching and durable. */
+    long matchIndex;
+
+    long incarnation;
+    boolean isVoter;
+
+    /** The index of the present incarnation's REJOIN entry, or 0. */
+    long rejoinIndex;
+
+    long nextGrantNs;
+    long lastReplyNs;
+    long nextHeartbeatNs;
+    long sentCommitIndex;
+    long sentDurableIndex;
+
+    FollowerProgress(int nodeId, LogReader reader, int maxInFlightBytes) {
+        this.nodeId = nodeId;
+        this.reader = reader;
+        window = new InFlightWindow(maxInFlightBytes);
+    }
+
+    void forgetIncarnation() {
+        incarnation = UNKNOWN_INCARNATION;
+        isVoter = false;
+        matchIndex = 0;
+        rejoinIndex = 0;
+    }
+
+    void startProbing(long newNextIndex) {
+        streamId++;
+        isProbing = true;
+        nextIndex = newNextIndex;
+        sentCommitIndex = 0;
+        sentDurableIndex = 0;
+        window.clear();
+    }
+
+    boolean needsRejoinEntry() {
+        return incarnation != UNKNOWN_INCARNATION && !isVoter && rejoinIndex == 0;
+    }
+}

@@ -1,0 +1,154 @@
+package com.lucerna.exchange.consensus;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
+import com.lucerna.exchange.consensus.codec.AppendStatus;
+import com.lucerna.exchange.consensus.codec.Flag;
+import org.agrona.DirectBuffer;
+
+/** The follower's side of log replication (Raft §5.3). It acknowledges entries only once they are durable. */
+final class FollowerReplication {
+    private final NodeState state;
+    private final RaftLog log;
+    private final Outbox outbox;
+
+    /** The term whose leader the fields below refer to. */
+    private long term;
+
+    private int streamId;
+
+    /** The highest index known to match the leader's log, durable or not. */
+    private long matchIndex;
+
+    private long acknowledgedIndex;
+    private long leaderDurableIndex;
+    private boolean isReplyRequired;
+    private long requiredSnapshotIndex;
+
+    FollowerReplication(NodeState state, Outbox outbox) {
+        this.state = state;
+        this.log = state.log;
+        this.outbox = outbox;
+    }
+
+    long getRequiredSnapshotIndex() {
+        return state.isLeader() ? 0 : requiredSnapshotIndex;
+    }
+
+    void requireReply() {
+        isReplyRequired = true;
+    }
+
+    /** Handles a request of the current term's leader, whose entries lie in {@code [entryOffset, endOffset)}. */
+    void onAppendRequest(AppendRequestDecoder request, DirectBuffer buffer, int entryOffset, int endOffset) {
+        if (term != state.getTerm()) {
+            term = state.getTerm();
+            matchIndex = 0;
+            acknowledgedIndex = 0;
+            leaderDurableIndex = 0;
+        }
+        long previousIndex = request.previousIndex();
+        if (!containsEntry(previousIndex, request.previousTerm())) {
+            if (request.isAtBase() == Flag.YES) {
+                requiredSnapshotIndex = previousIndex;
+            }
+            long hintIndex = state.findLastIndexAtOrBelowTerm(previousIndex - 1, request.previousTerm());
+            outbox.sendAppendReply(
+                    state.getLeaderId(),
+                    request.streamId(),
+                    AppendStatus.MISMATCH,
+                    0,
+                    hintIndex,
+                    log.getTerm(hintIndex));
+            return;
+        }
+        requiredSnapshotIndex = 0;
+        streamId = request.streamId();
+        matchIndex = Math.max(matchIndex, Math.max(previousIndex, log.getBaseIndex()));
+        boolean isStored = storeEntries(previousIndex, request.entryTerm(), buffer, entryOffset, endOffset);
+        leaderDurableIndex = Math.max(leaderDurableIndex, request.durableIndex());
+        state.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));
+        isReplyRequired |= request.isReplyRequired() == Flag.YES;
+        if (!isStored) {
+            sendReply(AppendStatus.LOG_FULL);
+        }
+    }
+
+    /** Pruned entries are committed, so they match the log of every later leader. */
+    private boolean containsEntry(long index, long entryTerm) {
+        return index < log.getBaseIndex() || (index <= log.getLastIndex() && log.getTerm(index) == entryTerm);
+    }
+
+    private boolean storeEntries(long previousIndex, long entryTerm, DirectBuffer buffer, int offset, int endOffset) {
+        for (long index = previousIndex + 1; offset < endOffset; index++) {
+            int header = buffer.getInt(offset, LITTLE_ENDIAN);
+            int length = EntryHeader.decodeLength(header);
+            EntryType type = EntryHeader.decodeType(header);
+            offset += EntryHeader.BYTES;
+            if (length > endOffset - offset || length > RaftLog.MAX_PAYLOAD_BYTES) {
+                throw new IllegalArgumentException(
+                        "malformed entry: length=" + length + " remainingBytes=" + (endOffset - offset));
+            }
+            if (!containsEntry(index, entryTerm)) {
+                if (index <= log.getLastIndex()) {
+                    state.truncateLog(index);
+                }
+                if (!log.tryAppend(entryTerm, type, buffer, offset, length)) {
+                    return false;
+                }
+            }
+            matchIndex = Math.max(matchIndex, index);
+            offset += length;
+        }
+        return true;
+    }
+
+    int poll() {
+        if (term != state.getTerm() || state.getLeaderId() == RaftNode.NO_NODE) {
+            return 0;
+        }
+        commitWithLeaderDisk();
+        if (!isReplyRequired && getDurableMatchIndex() <= acknowledgedIndex) {
+            return 0;
+        }
+        sendReply(AppendStatus.ACCEPTED);
+        return 1;
+    }
+
+    /**
+     * Where two disks are a majority, the leader's and this one commit an entry a round trip before the leader could
+     * say so. As on the leader, only an entry of the current term is committed by counting (§5.4.2).
+     */
+    private void commitWithLeaderDisk() {
+        long index = Math.min(leaderDurableIndex, getDurableMatchIndex());
+        if (index > state.getCommitIndex()
+                && state.config.getMajority() == 2
+                && state.isRecovered()
+                && log.isTermAndVoteDurable()
+                && log.getTerm(index) == term) {
+            state.advanceCommitIndex(index);
+        }
+    }
+
+    private long getDurableMatchIndex() {
+        return Math.min(matchIndex, log.getDurableIndex());
+    }
+
+    private void sendReply(AppendStatus status) {
+        isReplyRequired = false;
+        acknowledgedIndex = getDurableMatchIndex();
+        outbox.sendAppendReply(state.getLeaderId(), streamId, status, acknowledgedIndex, matchIndex, 0);
+    }
+
+    void onSnapshotInstalled(long index, long snapshotTerm) {
+        if (!containsEntry(index, snapshotTerm)) {
+            state.resetLog(index, snapshotTerm);
+            matchIndex = 0;
+        }
+        state.advanceCommitIndex(index);
+        if (index >= requiredSnapshotIndex) {
+            requiredSnapshotIndex = 0;
+        }
+    }
+}

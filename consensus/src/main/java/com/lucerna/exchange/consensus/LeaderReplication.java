@@ -1,0 +1,209 @@
+package com.lucerna.exchange.consensus;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
+import com.lucerna.exchange.consensus.codec.AppendStatus;
+import com.lucerna.exchange.consensus.codec.Flag;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The leader's side of log replication (Raft §5.3, §5.4.2), and the admission of recovering followers. */
+final class LeaderReplication {
+    private static final int REJOIN_PAYLOAD_BYTES = Long.BYTES + Integer.BYTES;
+
+    private final NodeState state;
+    private final RaftLog log;
+    private final Outbox outbox;
+    private final AppendSender sender;
+    private final FollowerProgress[] followers;
+
+    /** The payload of a REJOIN entry: int64 incarnation, int32 node id. */
+    private final UnsafeBuffer rejoinPayload = new UnsafeBuffer(new byte[REJOIN_PAYLOAD_BYTES]);
+
+    private long termStartIndex = Long.MAX_VALUE;
+    private long newBytes;
+    private boolean isLogFull;
+
+    LeaderReplication(NodeState state, Outbox outbox, RaftTransport transport) {
+        this.state = state;
+        this.log = state.log;
+        this.outbox = outbox;
+        sender = new AppendSender(state, transport);
+        followers = IntStream.range(0, state.config.nodeCount())
+                .filter(nodeId -> nodeId != state.config.nodeId())
+                .mapToObj(nodeId -> new FollowerProgress(nodeId, log.openReader(), state.config.maxInFlightBytes()))
+                .toArray(FollowerProgress[]::new);
+    }
+
+    void startTerm() {
+        termStartIndex = Long.MAX_VALUE;
+        for (FollowerProgress follower : followers) {
+            follower.forgetIncarnation();
+            follower.startProbing(log.getLastIndex() + 1);
+            // Most followers match, so the first entry goes out without a round trip of probing.
+            follower.isProbing = false;
+            follower.lastReplyNs = state.getNowNs();
+            follower.nextHeartbeatNs = state.getNowNs();
+        }
+        appendControlEntries();
+        state.recordLeaderContact(state.config.nodeId(), getActiveVoterMask());
+    }
+
+    FollowerProgress[] getFollowers() {
+        return followers;
+    }
+
+    FollowerProgress getFollower(int nodeId) {
+        return followers[nodeId < state.config.nodeId() ? nodeId : nodeId - 1];
+    }
+
+    long getTermStartIndex() {
+        return termStartIndex;
+    }
+
+    /** Returns whether the last attempt to append failed. */
+    boolean isLogFull() {
+        return isLogFull;
+    }
+
+    long append(EntryType type, DirectBuffer payload, int offset, int length) {
+        isLogFull = !log.tryAppend(state.getTerm(), type, payload, offset, length);
+        if (isLogFull) {
+            return RaftNode.NOT_APPENDED;
+        }
+        newBytes += EntryHeader.BYTES + length;
+        return log.getLastIndex();
+    }
+
+    int poll() {
+        appendControlEntries();
+        advanceCommitIndex();
+        int activeVoterMask = getActiveVoterMask();
+        state.recordLeaderContact(state.config.nodeId(), activeVoterMask);
+        int workCount = 0;
+        for (FollowerProgress follower : followers) {
+            workCount += sender.sendRequests(follower, newBytes, activeVoterMask);
+            grantRejoin(follower);
+        }
+        newBytes = 0;
+        return workCount;
+    }
+
+    private void appendControlEntries() {
+        if (termStartIndex == Long.MAX_VALUE) {
+            if (append(EntryType.TERM_START, rejoinPayload, 0, 0) == RaftNode.NOT_APPENDED) {
+                return;
+            }
+            termStartIndex = log.getLastIndex();
+        }
+        for (FollowerProgress follower : followers) {
+            if (follower.needsRejoinEntry()) {
+                rejoinPayload.putLong(0, follower.incarnation, LITTLE_ENDIAN);
+                rejoinPayload.putInt(Long.BYTES, follower.nodeId, LITTLE_ENDIAN);
+                follower.rejoinIndex = Math.max(0, append(EntryType.REJOIN, rejoinPayload, 0, REJOIN_PAYLOAD_BYTES));
+            }
+        }
+    }
+
+    private void grantRejoin(FollowerProgress follower) {
+        if (!follower.isVoter
+                && follower.rejoinIndex != 0
+                && Math.min(state.getCommitIndex(), follower.matchIndex) >= follower.rejoinIndex
+                && state.getNowNs() >= follower.nextGrantNs) {
+            follower.nextGrantNs = state.getNowNs() + state.heartbeatIntervalNs;
+            outbox.sendRejoinGrant(follower.nodeId, follower.incarnation);
+        }
+    }
+
+    boolean isActiveVoter(FollowerProgress follower) {
+        return follower.isVoter && state.getNowNs() - follower.lastReplyNs < state.electionTimeoutNs;
+    }
+
+    int getActiveVoterMask() {
+        int mask = 1 << state.config.nodeId();
+        for (FollowerProgress follower : followers) {
+            mask |= isActiveVoter(follower) ? 1 << follower.nodeId : 0;
+        }
+        return mask;
+    }
+
+    private void advanceCommitIndex() {
+        long durableIndex = log.getDurableIndex();
+        commitIfReplicated(durableIndex, durableIndex);
+        for (FollowerProgress follower : followers) {
+            commitIfReplicated(follower.matchIndex, durableIndex);
+        }
+    }
+
+    private void commitIfReplicated(long index, long durableIndex) {
+        if (index <= state.getCommitIndex() || index < termStartIndex) {
+            return;
+        }
+        int copyCount = durableIndex >= index ? 1 : 0;
+        for (FollowerProgress follower : followers) {
+            copyCount += follower.isVoter && follower.matchIndex >= index ? 1 : 0;
+        }
+        if (copyCount >= state.config.getMajority()) {
+            state.advanceCommitIndex(index);
+        }
+    }
+
+    /** Restarts replication at once, because requests may have been lost. */
+    void restartStream(int nodeId) {
+        FollowerProgress follower = getFollower(nodeId);
+        follower.startProbing(follower.nextIndex);
+        follower.nextHeartbeatNs = state.getNowNs();
+    }
+
+    /** Handles a reply of the current term. */
+    void onAppendReply(int nodeId, AppendReplyDecoder reply) {
+        FollowerProgress follower = getFollower(nodeId);
+        if (reply.streamId() != follower.streamId) {
+            return;
+        }
+        if (follower.incarnation != reply.incarnation()
+                && follower.incarnation != FollowerProgress.UNKNOWN_INCARNATION) {
+            // The follower restarted, perhaps with an older disk. Either of the two ids can be the older one.
+            follower.forgetIncarnation();
+            restartStream(nodeId);
+            return;
+        }
+        follower.incarnation = reply.incarnation();
+        follower.isVoter |= reply.isRecovered() == Flag.YES;
+        follower.lastReplyNs = state.getNowNs();
+        if (reply.status() == AppendStatus.MISMATCH) {
+            onMismatch(follower, reply.resumeIndex(), reply.resumeTerm());
+        } else {
+            onMatch(follower, reply);
+        }
+    }
+
+    private void onMismatch(FollowerProgress follower, long hintIndex, long hintTerm) {
+        long nextIndex = state.findLastIndexAtOrBelowTerm(hintIndex, hintTerm) + 1;
+        // A follower that needs a snapshot gives the same answer again; it is asked at the heartbeat interval.
+        if (!follower.isProbing || nextIndex != follower.nextIndex) {
+            follower.startProbing(nextIndex);
+            follower.nextHeartbeatNs = state.getNowNs();
+        }
+    }
+
+    private void onMatch(FollowerProgress follower, AppendReplyDecoder reply) {
+        long resumeIndex = reply.resumeIndex();
+        if (resumeIndex > log.getLastIndex() || reply.durableMatchIndex() > resumeIndex) {
+            throw new IllegalArgumentException("follower matches beyond the log: nodeId=" + follower.nodeId
+                    + " resumeIndex=" + resumeIndex + " durableMatchIndex=" + reply.durableMatchIndex()
+                    + " lastIndex=" + log.getLastIndex());
+        }
+        follower.matchIndex = Math.max(follower.matchIndex, reply.durableMatchIndex());
+        follower.window.removeThrough(follower.matchIndex);
+        if (reply.status() == AppendStatus.LOG_FULL) {
+            follower.startProbing(resumeIndex + 1);
+        } else if (follower.isProbing) {
+            follower.isProbing = false;
+            follower.nextIndex = resumeIndex + 1;
+        }
+        advanceCommitIndex();
+    }
+}

@@ -1,0 +1,101 @@
+package com.lucerna.exchange.consensus;
+
+import org.jspecify.annotations.Nullable;
+
+/** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
+final class LeadershipMonitor {
+    private static final int ELECTION_TIMEOUTS_PER_STALL = 5;
+
+    private final NodeState state;
+    private final Outbox outbox;
+    private final LeaderReplication replication;
+
+    private long quorumContactNs;
+    private long logHealthyNs;
+    private long lastDurableIndex;
+    private @Nullable FollowerProgress successor;
+    private long transferDeadlineNs;
+    private boolean isSuccessorNotified;
+    private boolean mustStepDown;
+
+    LeadershipMonitor(NodeState state, Outbox outbox, LeaderReplication replication) {
+        this.state = state;
+        this.outbox = outbox;
+        this.replication = replication;
+    }
+
+    void startTerm() {
+        // The votes were a contact with a majority; followers count as active for one timeout after a contact.
+        quorumContactNs = state.getNowNs() + state.electionTimeoutNs;
+        logHealthyNs = state.getNowNs();
+        successor = null;
+        mustStepDown = false;
+    }
+
+    boolean isTransferring() {
+        return successor != null;
+    }
+
+    void startTransfer(int successorId) {
+        if (successor == null && successorId != state.config.nodeId()) {
+            successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
+            transferDeadlineNs = state.getNowNs() + state.electionTimeoutNs;
+            isSuccessorNotified = false;
+        }
+    }
+
+    /** Transfers leadership if possible, and steps down otherwise. */
+    void resign() {
+        mustStepDown = true;
+        startTransfer(RaftNode.NO_NODE);
+    }
+
+    private @Nullable FollowerProgress findBestVoter() {
+        FollowerProgress best = null;
+        for (FollowerProgress follower : replication.getFollowers()) {
+            if (replication.isActiveVoter(follower) && (best == null || follower.matchIndex > best.matchIndex)) {
+                best = follower;
+            }
+        }
+        return best;
+    }
+
+    void poll() {
+        long nowNs = state.getNowNs();
+        if (state.isMajority(replication.getActiveVoterMask())) {
+            quorumContactNs = nowNs;
+        }
+        checkLogHealth(nowNs);
+        if (successor != null) {
+            if (nowNs >= transferDeadlineNs) {
+                successor = null;
+            } else if (!isSuccessorNotified && successor.matchIndex == state.log.getLastIndex()) {
+                isSuccessorNotified = true;
+                outbox.sendStepDown(successor.nodeId, successor.nodeId);
+            }
+        }
+        if (nowNs - quorumContactNs > state.electionTimeoutNs / 2 || (mustStepDown && successor == null)) {
+            stepDown();
+        }
+    }
+
+    /** The followers can commit without the leader's disk, but only until its write buffer is full. */
+    private void checkLogHealth(long nowNs) {
+        long durableIndex = state.log.getDurableIndex();
+        boolean isSyncing = durableIndex != lastDurableIndex || durableIndex >= state.getCommitIndex();
+        lastDurableIndex = durableIndex;
+        if (isSyncing && !replication.isLogFull()) {
+            logHealthyNs = nowNs;
+        } else if (nowNs - logHealthyNs > ELECTION_TIMEOUTS_PER_STALL * state.electionTimeoutNs) {
+            logHealthyNs = nowNs;
+            startTransfer(RaftNode.NO_NODE);
+        }
+    }
+
+    private void stepDown() {
+        for (FollowerProgress follower : replication.getFollowers()) {
+            outbox.sendStepDown(follower.nodeId, RaftNode.NO_NODE);
+        }
+        state.setRole(RaftRole.FOLLOWER, RaftNode.NO_NODE);
+    }
+}

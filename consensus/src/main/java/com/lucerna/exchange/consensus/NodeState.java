@@ -1,0 +1,190 @@
+package com.lucerna.exchange.consensus;
+
+import org.agrona.concurrent.NanoClock;
+
+/** The term, vote, role, commit index and time that election, replication and recovery share. */
+final class NodeState {
+    private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 10;
+
+    final RaftConfig config;
+    final RaftLog log;
+    final RaftListener listener;
+    final long incarnation;
+    final long electionTimeoutNs;
+    final long heartbeatIntervalNs;
+
+    private final NanoClock clock;
+    private long lastClockNs;
+    private long nowNs;
+
+    private RaftRole role = RaftRole.FOLLOWER;
+    private long term;
+    private int votedFor;
+    private int leaderId = RaftNode.NO_NODE;
+    private long commitIndex;
+    private boolean isRecovered;
+
+    private boolean isLeaderConnected;
+    private long leaderContactNs;
+    private int activeVoterMask;
+
+    NodeState(RaftConfig config, RaftLog log, RaftListener listener, NanoClock clock, long incarnation) {
+        this.config = config;
+        this.log = log;
+        this.listener = listener;
+        this.clock = clock;
+        this.incarnation = incarnation;
+        electionTimeoutNs = config.electionTimeout().toNanos();
+        heartbeatIntervalNs = electionTimeoutNs / HEARTBEATS_PER_ELECTION_TIMEOUT;
+        lastClockNs = clock.nanoTime();
+        commitIndex = log.getBaseIndex();
+        term = log.getCurrentTerm();
+        votedFor = log.getVotedFor();
+        // Entries and the term are synced independently, so the entries can be ahead after a crash.
+        long lastEntryTerm = getLastPosition().term();
+        if (lastEntryTerm > term) {
+            saveTermAndVote(lastEntryTerm, RaftNode.NO_NODE);
+        }
+    }
+
+    /** Advances time by at most a quarter timeout: a pause of this process is no evidence against its peers. */
+    void updateTime() {
+        long clockNs = clock.nanoTime();
+        nowNs += Math.clamp(clockNs - lastClockNs, 0, electionTimeoutNs / 4);
+        lastClockNs = clockNs;
+    }
+
+    long getNowNs() {
+        return nowNs;
+    }
+
+    RaftRole getRole() {
+        return role;
+    }
+
+    boolean isLeader() {
+        return role == RaftRole.LEADER;
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    int getVotedFor() {
+        return votedFor;
+    }
+
+    int getLeaderId() {
+        return leaderId;
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    boolean isRecovered() {
+        return isRecovered;
+    }
+
+    void markRecovered() {
+        isRecovered = true;
+    }
+
+    boolean isMajority(int nodeMask) {
+        return Integer.bitCount(nodeMask) >= config.getMajority();
+    }
+
+    LogPosition getLastPosition() {
+        return new LogPosition(log.getTerm(log.getLastIndex()), log.getLastIndex());
+    }
+
+    /** Returns the highest index up to {@code limitIndex} whose term is at most {@code maxTerm}, or the base index. */
+    long findLastIndexAtOrBelowTerm(long limitIndex, long maxTerm) {
+        long low = log.getBaseIndex();
+        long high = Math.min(limitIndex, log.getLastIndex());
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            if (log.getTerm(middle) <= maxTerm) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    /** Adopts a higher term as a follower without a leader (§5.1); does nothing for any other term. */
+    void observeTerm(long observedTerm) {
+        if (observedTerm > term) {
+            enterTerm(observedTerm, RaftNode.NO_NODE, RaftRole.FOLLOWER);
+        }
+    }
+
+    void enterTerm(long newTerm, int newVotedFor, RaftRole newRole) {
+        saveTermAndVote(newTerm, newVotedFor);
+        role = newRole;
+        leaderId = RaftNode.NO_NODE;
+        isLeaderConnected = false;
+        listener.onRoleChange(role, term, leaderId);
+    }
+
+    /** Gives this term's vote to {@code nodeId} unless it is already used. */
+    void useVote(int nodeId) {
+        if (votedFor == RaftNode.NO_NODE) {
+            saveTermAndVote(term, nodeId);
+        }
+    }
+
+    private void saveTermAndVote(long newTerm, int newVotedFor) {
+        term = newTerm;
+        votedFor = newVotedFor;
+        log.saveTermAndVote(newTerm, newVotedFor);
+    }
+
+    void setRole(RaftRole newRole, int newLeaderId) {
+        if (newRole != role || newLeaderId != leaderId) {
+            role = newRole;
+            leaderId = newLeaderId;
+            isLeaderConnected = false;
+            listener.onRoleChange(role, term, leaderId);
+        }
+    }
+
+    /** Records that {@code contactedLeaderId} leads the current term and is in contact with {@code voterMask}. */
+    void recordLeaderContact(int contactedLeaderId, int voterMask) {
+        setRole(contactedLeaderId == config.nodeId() ? RaftRole.LEADER : RaftRole.FOLLOWER, contactedLeaderId);
+        isLeaderConnected = true;
+        leaderContactNs = nowNs;
+        activeVoterMask = voterMask;
+    }
+
+    void recordLeaderLoss() {
+        isLeaderConnected = false;
+    }
+
+    /** The limit is below the election timeout, so that the first pre-vote after a leader's failure is granted. */
+    boolean hasLiveLeader() {
+        return isLeader() || (isLeaderConnected && nowNs - leaderContactNs < electionTimeoutNs * 7 / 10);
+    }
+
+    boolean hasLeaderWithMajorityExcluding(int nodeId) {
+        return hasLiveLeader() && leaderId != nodeId && isMajority(activeVoterMask & ~(1 << nodeId));
+    }
+
+    void advanceCommitIndex(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    void truncateLog(long firstRemovedIndex) {
+        log.truncateSuffix(firstRemovedIndex);
+        if (firstRemovedIndex <= commitIndex) {
+            commitIndex = firstRemovedIndex - 1;
+            listener.onCommitRevoked(firstRemovedIndex);
+        }
+    }
+
+    void resetLog(long index, long entryTerm) {
+        log.reset(index, entryTerm);
+        commitIndex = index;
+    }
+}

@@ -1,0 +1,152 @@
+package com.lucerna.exchange.consensus;
+
+import com.lucerna.exchange.consensus.codec.AppendReplyEncoder;
+import com.lucerna.exchange.consensus.codec.AppendStatus;
+import com.lucerna.exchange.consensus.codec.Flag;
+import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
+import com.lucerna.exchange.consensus.codec.PreVoteReplyEncoder;
+import com.lucerna.exchange.consensus.codec.RecoveryReplyEncoder;
+import com.lucerna.exchange.consensus.codec.RecoveryRequestEncoder;
+import com.lucerna.exchange.consensus.codec.RecoveryStatus;
+import com.lucerna.exchange.consensus.codec.RejoinGrantEncoder;
+import com.lucerna.exchange.consensus.codec.StepDownEncoder;
+import com.lucerna.exchange.consensus.codec.VoteReplyEncoder;
+import com.lucerna.exchange.consensus.codec.VoteRequestEncoder;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Encodes the fixed-size messages, and holds them back until the term and vote that they promise are durable. */
+final class Outbox {
+    private record Slot(int peerId, int templateId) {}
+
+    private final NodeState state;
+    private final RaftTransport transport;
+    private final byte[] bytes = new byte[64];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final AppendReplyEncoder appendReply = new AppendReplyEncoder();
+
+    /** Keeps only the latest message of each type for each peer, which bounds it. */
+    private final Map<Slot, byte[]> heldMessages = new LinkedHashMap<>();
+
+    Outbox(NodeState state, RaftTransport transport) {
+        this.state = state;
+        this.transport = transport;
+    }
+
+    static Flag toFlag(boolean value) {
+        return value ? Flag.YES : Flag.NO;
+    }
+
+    /** Sends the held messages once the term and vote are durable, and returns their count. */
+    int poll() {
+        if (heldMessages.isEmpty() || !state.log.isTermAndVoteDurable()) {
+            return 0;
+        }
+        int messageCount = heldMessages.size();
+        heldMessages.forEach(
+                (slot, message) -> transport.send(slot.peerId(), new UnsafeBuffer(message), 0, message.length));
+        heldMessages.clear();
+        return messageCount;
+    }
+
+    void sendAppendReply(
+            int peerId, int streamId, AppendStatus status, long durableMatchIndex, long resumeIndex, long resumeTerm) {
+        send(
+                peerId,
+                appendReply
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .incarnation(state.incarnation)
+                        .durableMatchIndex(durableMatchIndex)
+                        .resumeIndex(resumeIndex)
+                        .resumeTerm(resumeTerm)
+                        .streamId(streamId)
+                        .status(status)
+                        .isRecovered(toFlag(state.isRecovered())));
+    }
+
+    /** Is not held back: the candidate syncs in parallel with the voters, and waits before it counts its own vote. */
+    void sendVoteRequest(int peerId, long term, boolean isPreVote) {
+        LogPosition last = state.getLastPosition();
+        var request = new VoteRequestEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .term(term)
+                .lastTerm(last.term())
+                .lastIndex(last.index())
+                .isPreVote(toFlag(isPreVote));
+        transport.send(peerId, buffer, 0, request.limit());
+    }
+
+    void sendVoteReply(int peerId, boolean isGranted) {
+        send(
+                peerId,
+                new VoteReplyEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .isGranted(toFlag(isGranted)));
+    }
+
+    void sendPreVoteReply(int peerId, long grantedTerm) {
+        send(
+                peerId,
+                new PreVoteReplyEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .grantedTerm(grantedTerm));
+    }
+
+    void sendStepDown(int peerId, int successorId) {
+        send(
+                peerId,
+                new StepDownEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .successorId((byte) successorId));
+    }
+
+    void sendRejoinGrant(int peerId, long incarnation) {
+        send(
+                peerId,
+                new RejoinGrantEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .incarnation(incarnation));
+    }
+
+    void sendRecoveryRequest(int peerId, long term, long nonce) {
+        send(
+                peerId,
+                new RecoveryRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(term)
+                        .nonce(nonce));
+    }
+
+    void sendRecoveryReply(int peerId, long nonce, RecoveryStatus status, boolean isIntact) {
+        LogPosition last = state.getLastPosition();
+        send(
+                peerId,
+                new RecoveryReplyEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .nonce(nonce)
+                        .lastTerm(last.term())
+                        .lastIndex(last.index())
+                        .status(status)
+                        .isIntact(toFlag(isIntact)));
+    }
+
+    private void send(int peerId, MessageEncoderFlyweight message) {
+        int length = MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength();
+        if (state.log.isTermAndVoteDurable()) {
+            poll();
+            transport.send(peerId, buffer, 0, length);
+        } else {
+            heldMessages.put(new Slot(peerId, message.sbeTemplateId()), Arrays.copyOf(bytes, length));
+        }
+    }
+}

@@ -1,0 +1,298 @@
+package com.lucerna.exchange.consensus;
+
+import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
+import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
+import com.lucerna.exchange.consensus.codec.AppendStatus;
+import com.lucerna.exchange.consensus.codec.Flag;
+import com.lucerna.exchange.consensus.codec.MessageHeaderDecoder;
+import com.lucerna.exchange.consensus.codec.PreVoteReplyDecoder;
+import com.lucerna.exchange.consensus.codec.RecoveryReplyDecoder;
+import com.lucerna.exchange.consensus.codec.RecoveryRequestDecoder;
+import com.lucerna.exchange.consensus.codec.RecoveryStatus;
+import com.lucerna.exchange.consensus.codec.RejoinGrantDecoder;
+import com.lucerna.exchange.consensus.codec.StepDownDecoder;
+import com.lucerna.exchange.consensus.codec.VoteReplyDecoder;
+import com.lucerna.exchange.consensus.codec.VoteRequestDecoder;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochClock;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** Decodes messages and dispatches them and the calls of {@link RaftNode} to election, replication and recovery. */
+public final class RaftCore implements RaftNode {
+    private final NodeState state;
+    private final Outbox outbox;
+    private final Recovery recovery;
+    private final Election election;
+    private final FollowerReplication follower;
+    private final LeaderReplication leader;
+    private final LeadershipMonitor monitor;
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final AppendRequestDecoder appendRequest = new AppendRequestDecoder();
+    private final AppendReplyDecoder appendReply = new AppendReplyDecoder();
+
+    /** {@code random} must be seeded differently at every start, because it supplies the incarnation id. */
+    public RaftCore(
+            RaftConfig config,
+            RaftLog log,
+            RaftTransport transport,
+            RaftListener listener,
+            NanoClock nanoClock,
+            EpochClock epochClock,
+            RandomGenerator random) {
+        state = new NodeState(config, log, listener, nanoClock, random.nextLong(1, Long.MAX_VALUE));
+        outbox = new Outbox(state, transport);
+        recovery = new Recovery(state, outbox, epochClock, random);
+        follower = new FollowerReplication(state, outbox);
+        leader = new LeaderReplication(state, outbox, transport);
+        monitor = new LeadershipMonitor(state, outbox, leader);
+        election = new Election(state, outbox, recovery, random, () -> {
+            monitor.startTerm();
+            leader.startTerm();
+        });
+    }
+
+    @Override
+    public void onMessage(int peerId, DirectBuffer buffer, int offset, int length) {
+        checkPeer(peerId);
+        if (length < MessageHeaderDecoder.ENCODED_LENGTH
+                || header.wrap(buffer, offset).schemaId() != SCHEMA_ID) {
+            throw new IllegalArgumentException("not a Raft message: peerId=" + peerId + " length=" + length);
+        }
+        state.updateTime();
+        switch (header.templateId()) {
+            case AppendRequestDecoder.TEMPLATE_ID ->
+                onAppendRequest(peerId, wrap(appendRequest, length), offset + length);
+            case AppendReplyDecoder.TEMPLATE_ID -> {
+                if (isCurrentTerm(wrap(appendReply, length).term()) && state.isLeader()) {
+                    leader.onAppendReply(peerId, appendReply);
+                }
+            }
+            case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest(peerId, wrap(new VoteRequestDecoder(), length));
+            case VoteReplyDecoder.TEMPLATE_ID -> {
+                var reply = wrap(new VoteReplyDecoder(), length);
+                if (isCurrentTerm(reply.term()) && reply.isGranted() == Flag.YES) {
+                    election.onVoteGranted(peerId, reply.term());
+                }
+            }
+            case PreVoteReplyDecoder.TEMPLATE_ID -> {
+                var reply = wrap(new PreVoteReplyDecoder(), length);
+                state.observeTerm(reply.term());
+                election.onPreVoteReply(peerId, reply.grantedTerm());
+            }
+            case StepDownDecoder.TEMPLATE_ID -> onStepDown(wrap(new StepDownDecoder(), length));
+            case RejoinGrantDecoder.TEMPLATE_ID -> onRejoinGrant(peerId, wrap(new RejoinGrantDecoder(), length));
+            case RecoveryRequestDecoder.TEMPLATE_ID -> {
+                var request = wrap(new RecoveryRequestDecoder(), length);
+                recovery.onRequest(peerId, request.term(), request.nonce());
+            }
+            case RecoveryReplyDecoder.TEMPLATE_ID -> onRecoveryReply(peerId, wrap(new RecoveryReplyDecoder(), length));
+            default -> throw new IllegalArgumentException("unknown Raft message: templateId=" + header.templateId());
+        }
+    }
+
+    private <D extends MessageDecoderFlyweight> D wrap(D decoder, int length) {
+        int blockLength = header.blockLength();
+        if (blockLength < decoder.sbeBlockLength() || length < header.encodedLength() + blockLength) {
+            throw new IllegalArgumentException("truncated Raft message: templateId=" + header.templateId()
+                    + " blockLength=" + blockLength + " length=" + length);
+        }
+        decoder.wrap(header.buffer(), header.offset() + header.encodedLength(), blockLength, header.version());
+        return decoder;
+    }
+
+    private void checkPeer(int peerId) {
+        if (peerId < 0 || peerId >= state.config.nodeCount() || peerId == state.config.nodeId()) {
+            throw new IllegalArgumentException("not a peer: peerId=" + peerId + " nodeId=" + state.config.nodeId()
+                    + " nodeCount=" + state.config.nodeCount());
+        }
+    }
+
+    /** Adopts {@code term} if it is higher, and returns whether it is now the current one. */
+    private boolean isCurrentTerm(long term) {
+        state.observeTerm(term);
+        return term == state.getTerm();
+    }
+
+    private void onAppendRequest(int peerId, AppendRequestDecoder request, int endOffset) {
+        if (!isCurrentTerm(request.term())) {
+            outbox.sendAppendReply(peerId, 0, AppendStatus.MISMATCH, 0, 0, 0);
+            return;
+        }
+        if (state.isLeader()) {
+            throw new IllegalStateException("two leaders in one term: term=" + state.getTerm() + " peerId=" + peerId);
+        }
+        state.recordLeaderContact(peerId, request.activeVoterMask());
+        election.onLeaderContact();
+        follower.onAppendRequest(request, request.buffer(), request.limit(), endOffset);
+    }
+
+    private void onVoteRequest(int peerId, VoteRequestDecoder request) {
+        var candidateLast = new LogPosition(request.lastTerm(), request.lastIndex());
+        if (request.isPreVote() == Flag.YES) {
+            election.onPreVoteRequest(peerId, request.term(), candidateLast);
+        } else {
+            state.observeTerm(request.term());
+            election.onVoteRequest(peerId, request.term(), candidateLast);
+        }
+    }
+
+    private void onStepDown(StepDownDecoder message) {
+        if (!isCurrentTerm(message.term())) {
+            return;
+        }
+        if (message.successorId() == state.config.nodeId()) {
+            election.startElection();
+        } else {
+            election.onLeaderLoss();
+        }
+    }
+
+    private void onRejoinGrant(int peerId, RejoinGrantDecoder grant) {
+        if (isCurrentTerm(grant.term()) && grant.incarnation() == state.incarnation && !state.isRecovered()) {
+            recovery.onRejoinGranted(peerId);
+            follower.requireReply();
+        }
+    }
+
+    private void onRecoveryReply(int peerId, RecoveryReplyDecoder reply) {
+        recovery.onReply(
+                peerId,
+                reply.term(),
+                reply.nonce(),
+                reply.status() != RecoveryStatus.ANSWERED,
+                reply.isIntact() == Flag.YES,
+                new LogPosition(reply.lastTerm(), reply.lastIndex()));
+    }
+
+    @Override
+    public void onLinkOpened(int peerId) {
+        checkPeer(peerId);
+        if (state.isLeader()) {
+            leader.restartStream(peerId);
+        }
+    }
+
+    @Override
+    public void onLinkClosed(int peerId) {
+        checkPeer(peerId);
+        state.updateTime();
+        if (state.isLeader()) {
+            leader.restartStream(peerId);
+        } else if (peerId == state.getLeaderId()) {
+            election.onLeaderLoss();
+        }
+    }
+
+    @Override
+    public int poll() {
+        state.updateTime();
+        long previousCommitIndex = state.getCommitIndex();
+        int workCount = outbox.poll() + recovery.poll();
+        if (!state.isLeader()) {
+            workCount += follower.poll() + election.poll();
+        }
+        if (state.isLeader()) {
+            election.onLeaderContact();
+            workCount += leader.poll();
+            monitor.poll();
+        }
+        return workCount + (state.getCommitIndex() == previousCommitIndex ? 0 : 1);
+    }
+
+    @Override
+    public long propose(DirectBuffer payload, int offset, int length) {
+        if (length < 0 || length > RaftLog.MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "length=" + length + " is outside [0, " + RaftLog.MAX_PAYLOAD_BYTES + "]");
+        }
+        return canPropose() ? leader.append(EntryType.APPLICATION, payload, offset, length) : NOT_APPENDED;
+    }
+
+    @Override
+    public boolean canPropose() {
+        return getTermStartIndex() != Long.MAX_VALUE && !monitor.isTransferring();
+    }
+
+    @Override
+    public long getCommitIndex() {
+        return state.getCommitIndex();
+    }
+
+    @Override
+    public RaftRole getRole() {
+        return state.getRole();
+    }
+
+    @Override
+    public long getTerm() {
+        return state.getTerm();
+    }
+
+    @Override
+    public int getLeaderId() {
+        return state.getLeaderId();
+    }
+
+    @Override
+    public long getTermStartIndex() {
+        return state.isLeader() ? leader.getTermStartIndex() : Long.MAX_VALUE;
+    }
+
+    @Override
+    public long getMatchIndex(int peerId) {
+        if (!state.isLeader()) {
+            return 0;
+        }
+        return peerId == state.config.nodeId() ? state.log.getDurableIndex() : leader.getFollower(peerId).matchIndex;
+    }
+
+    @Override
+    public boolean isVoter(int peerId) {
+        return state.isLeader() && (peerId == state.config.nodeId() || leader.getFollower(peerId).isVoter);
+    }
+
+    @Override
+    public long getIncarnation() {
+        return state.incarnation;
+    }
+
+    @Override
+    public RecoveryState getRecoveryState() {
+        return recovery.getState();
+    }
+
+    @Override
+    public void onWitnessReport(int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex) {
+        state.observeTerm(adoptedTerm);
+        recovery.onWitnessReport(witnessId, adoptedTerm, new LogPosition(watermarkTerm, watermarkIndex));
+    }
+
+    @Override
+    public long getRequiredSnapshotIndex() {
+        return follower.getRequiredSnapshotIndex();
+    }
+
+    @Override
+    public void onSnapshotInstalled(long index, long term) {
+        state.observeTerm(term);
+        follower.onSnapshotInstalled(index, term);
+    }
+
+    @Override
+    public void transferLeadership(int peerId) {
+        if (state.isLeader()) {
+            monitor.startTransfer(peerId);
+        }
+    }
+
+    @Override
+    public void setElectable(boolean isElectable) {
+        election.setElectable(isElectable);
+        if (!isElectable && state.isLeader()) {
+            monitor.resign();
+        }
+    }
+}
