@@ -1,0 +1,151 @@
+package com.lucerna.exchange.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are simulated, with a round trip of 2 to 4 ms and a sync of 1 ms. */
+class ElectionTest {
+    @ParameterizedTest(name = "nodeCount={0} isLinkClosed={1}")
+    @CsvSource({"3, false, 125", "5, false, 135", "3, true, 25", "5, true, 35"})
+    void replacesFailedLeaderInOneTerm(int nodeCount, boolean isLinkClosed, long maxGapMs) {
+        for (int seed = 0; seed < 200; seed++) {
+            var cluster = TestCluster.createRunning(nodeCount, seed);
+            cluster.maxDelayMs = 2;
+            int leaderId = cluster.findLeader();
+            long term = cluster.getRaft(leaderId).getTerm();
+            for (int count = cluster.random.nextInt(20); count > 0; count--) {
+                cluster.propose(leaderId);
+                cluster.run(1);
+            }
+            cluster.crash(leaderId);
+            cluster.run(2);
+            if (isLinkClosed) {
+                cluster.closeLinks(leaderId);
+            }
+
+            long gapMs =
+                    cluster.waitUntil(() -> cluster.releasedEntries.getLast().term() > term);
+
+            assertThat(gapMs).as("seed=%d", seed).isLessThanOrEqualTo(maxGapMs);
+            assertThat(cluster.releasedEntries.getLast().term()).isEqualTo(term + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void isolatedFollowerDoesNotDisturbLeader(int nodeCount) {
+        var cluster = TestCluster.createRunning(nodeCount, 1);
+        int leaderId = cluster.findLeader();
+        long term = cluster.getRaft(leaderId).getTerm();
+        int followerId = cluster.getPeer(leaderId, 1);
+
+        cluster.isBlocked[leaderId][followerId] = true;
+        cluster.getRaft(followerId).onLinkClosed(leaderId);
+        cluster.run(2000);
+        cluster.heal();
+        cluster.commitEntries(1);
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.getRaft(followerId).getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void leaderThatReceivesNothingIsReplaced() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        for (boolean[] row : cluster.isBlocked) {
+            row[leaderId] = true;
+        }
+
+        long gapMs = cluster.waitUntil(() -> cluster.findLeader() >= 0 && cluster.findLeader() != leaderId);
+
+        assertThat(gapMs).isLessThan(200);
+        cluster.commitEntries(5);
+    }
+
+    @Test
+    void pauseOfAllNodesCausesNoElection() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int termCount = cluster.leaderByTerm.size();
+
+        cluster.nowMs += 5000;
+        cluster.run(500);
+        cluster.commitEntries(1);
+
+        assertThat(cluster.leaderByTerm).hasSize(termCount);
+    }
+
+    @Test
+    void electsLeaderWhenSyncsExceedElectionTimeout() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        cluster.nodes[cluster.getPeer(leaderId, 2)].syncIntervalMs = 700;
+
+        cluster.crash(leaderId);
+
+        cluster.commitEntries(1);
+        assertThat(cluster.findLeader()).isNotEqualTo(leaderId);
+    }
+
+    @Test
+    void transfersLeadershipWithoutLosingProposals() {
+        var cluster = TestCluster.createRunning(5, 1);
+        int leaderId = cluster.findLeader();
+        int successorId = cluster.getPeer(leaderId, 3);
+        long index = cluster.propose(leaderId);
+        var entry = cluster.nodes[leaderId].log.getEntry(index);
+
+        cluster.getRaft(leaderId).transferLeadership(successorId);
+
+        assertThat(cluster.propose(leaderId)).isEqualTo(RaftNode.NOT_APPENDED);
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() == successorId)).isLessThan(15);
+        cluster.commitEntries(1);
+        assertThat(cluster.releasedEntries).contains(entry);
+    }
+
+    @Test
+    void resumesProposalsIfSuccessorIsDown() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        cluster.crash(cluster.getPeer(leaderId, 1));
+
+        cluster.getRaft(leaderId).transferLeadership(cluster.getPeer(leaderId, 1));
+        cluster.commitEntries(1);
+
+        assertThat(cluster.findLeader()).isEqualTo(leaderId);
+    }
+
+    @Test
+    void unelectableNodeResignsAndOnlyVotes() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+
+        cluster.getRaft(leaderId).setElectable(false);
+        cluster.run(20);
+        int successorId = cluster.findLeader();
+        cluster.crash(successorId);
+        cluster.commitEntries(1);
+
+        assertThat(Arrays.asList(leaderId, successorId, cluster.findLeader())).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
+    @ParameterizedTest(name = "isFull={0}")
+    @ValueSource(booleans = {true, false})
+    void leaderWithFullOrStalledDiskHandsOver(boolean isFull) {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        cluster.nodes[leaderId].log.isFull = isFull;
+        cluster.nodes[leaderId].syncIntervalMs = isFull ? 1 : Integer.MAX_VALUE;
+
+        cluster.propose(leaderId);
+        cluster.run(600);
+
+        assertThat(cluster.findLeader()).isNotIn(leaderId, RaftNode.NO_NODE);
+        cluster.commitEntries(1);
+    }
+}

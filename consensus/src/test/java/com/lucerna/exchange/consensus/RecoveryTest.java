@@ -1,0 +1,175 @@
+package com.lucerna.exchange.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RecoveryTest {
+    private final TestCluster cluster = TestCluster.createRunning(3, 1);
+    private final int leaderId = cluster.findLeader();
+    private final int followerId = cluster.getPeer(leaderId, 1);
+    private final int laggingId = cluster.getPeer(leaderId, 2);
+
+    /** Leaves 100 released entries on the leader and one follower only, and returns that follower's older disk. */
+    private MemoryLog commitWithoutLaggingNode() {
+        cluster.commitEntries(400);
+        cluster.waitUntilConverged();
+        MemoryLog oldDisk = cluster.nodes[followerId].log.copyDurableState();
+        cluster.isolate(laggingId);
+        cluster.commitEntries(100);
+        return oldDisk;
+    }
+
+    private void assertUnavailableUntilLeaderReturns() {
+        int termCount = cluster.leaderByTerm.size();
+        cluster.heal();
+        cluster.run(6000);
+        assertThat(cluster.leaderByTerm).hasSize(termCount);
+
+        cluster.start(leaderId);
+        cluster.waitUntilConverged();
+        for (TestCluster.Node node : cluster.nodes) {
+            cluster.checkLog(node);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(DiskCondition.class)
+    void rejoinsWithoutElection(DiskCondition condition) {
+        cluster.commitEntries(50);
+        long term = cluster.getRaft(leaderId).getTerm();
+
+        cluster.restart(followerId, new MemoryLog(condition));
+        cluster.waitUntil(cluster.getRaft(followerId)::isRecovered);
+
+        MemoryLog log = cluster.nodes[followerId].log;
+        assertThat(log.getEntry(log.getDurableIndex()))
+                .isEqualTo(new MemoryLog.Entry(
+                        term, EntryType.REJOIN, cluster.getRaft(followerId).getIncarnation()));
+        assertThat(log.getCurrentTerm()).isEqualTo(term);
+        assertThat(log.getVotedFor()).isNotEqualTo(RaftNode.NO_NODE);
+        assertThat(log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+    }
+
+    @Test
+    void recoveringNodeDoesNotCountTowardCommit() {
+        cluster.crash(laggingId);
+        cluster.restart(followerId, new MemoryLog(DiskCondition.EMPTY));
+
+        long index = cluster.propose(leaderId);
+        cluster.run(3000);
+
+        assertThat(cluster.nodes[followerId].log.getDurableIndex()).isGreaterThanOrEqualTo(index);
+        assertThat(cluster.getRaft(followerId).getCommitIndex()).isLessThan(index);
+        assertThat(cluster.getRaft(followerId).isRecovered()).isFalse();
+        assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY", "DAMAGED"})
+    void nodeWithLostDiskElectsNobody(DiskCondition condition) {
+        commitWithoutLaggingNode();
+        cluster.isWitnessReachable = false;
+
+        cluster.crash(leaderId);
+        cluster.restart(followerId, new MemoryLog(condition));
+
+        assertUnavailableUntilLeaderReturns();
+    }
+
+    @Test
+    void witnessExposesRolledBackDisk() {
+        MemoryLog oldDisk = commitWithoutLaggingNode();
+
+        cluster.crash(leaderId);
+        cluster.restart(followerId, oldDisk);
+
+        assertUnavailableUntilLeaderReturns();
+    }
+
+    @Test
+    void peerExposesRolledBackDisk() {
+        MemoryLog oldDisk = commitWithoutLaggingNode();
+        cluster.isWitnessReachable = false;
+
+        cluster.crash(leaderId);
+        cluster.restart(followerId, oldDisk);
+        cluster.start(leaderId);
+        cluster.getRaft(leaderId).setElectable(false);
+        cluster.heal();
+        cluster.run(5000);
+
+        assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
+        cluster.getRaft(leaderId).setElectable(true);
+        cluster.waitUntilConverged();
+        cluster.checkLog(cluster.nodes[followerId]);
+    }
+
+    @Test
+    void recoversFromPowerLossOfAllNodes() {
+        cluster.commitEntries(100);
+        cluster.isWitnessReachable = false;
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.crash(nodeId);
+            cluster.start(nodeId);
+        }
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isLessThan(100);
+        cluster.waitUntilConverged();
+        assertThat(cluster.nodes).noneMatch(node -> node.isUnconfirmed);
+    }
+
+    @Test
+    void majorityWithoutWitnessRecoversAfterTimeoutWithAlarm() {
+        cluster.isWitnessReachable = false;
+        cluster.crash(leaderId);
+        cluster.crash(followerId);
+
+        cluster.start(followerId);
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isBetween(2000L, 2100L);
+        assertThat(cluster.nodes[followerId].isUnconfirmed).isTrue();
+    }
+
+    @Test
+    void floorOfFailedPeerDoesNotBlockMajority() {
+        cluster.isolate(leaderId);
+        cluster.propose(leaderId);
+        cluster.run(2);
+        cluster.getRaft(leaderId).setElectable(false);
+        cluster.crash(followerId);
+        cluster.crash(laggingId);
+        cluster.waitUntil(() -> cluster.findLeader() == RaftNode.NO_NODE);
+        cluster.heal();
+        cluster.start(followerId);
+        cluster.waitUntil(cluster.getRaft(followerId)::isRecovered);
+
+        cluster.crash(leaderId);
+        cluster.start(laggingId);
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isBetween(1000L, 2200L);
+    }
+
+    @Test
+    void revokesCommitThatRollbackLostBeforeRelease() {
+        cluster.hasRolledBackDisk = true;
+        MemoryLog oldDisk = cluster.nodes[leaderId].log.copyDurableState();
+        cluster.isolate(laggingId);
+        cluster.isBlocked[followerId][leaderId] = true;
+        long index = cluster.propose(leaderId);
+        cluster.run(5);
+        assertThat(cluster.getRaft(followerId).getCommitIndex()).isEqualTo(index);
+
+        cluster.heal();
+        cluster.isolate(followerId);
+        cluster.restart(leaderId, oldDisk);
+        cluster.commitEntries(3);
+        cluster.heal();
+        cluster.waitUntilConverged();
+
+        assertThat(cluster.nodes[followerId].revocationCount).isOne();
+        cluster.checkLog(cluster.nodes[followerId]);
+    }
+}

@@ -1,0 +1,304 @@
+package com.lucerna.exchange.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Raft nodes and one witness on a simulated clock that advances in steps of 1 ms. Every step checks that a term has
+ * one leader, and that an entry released by a leader stays in the committed log of every node.
+ */
+final class TestCluster {
+    private record Message(long deliveryMs, long sequence, int sourceId, int targetId, UnsafeBuffer buffer) {}
+
+    /** One machine; {@code raft} is null while it is down. */
+    static final class Node {
+        MemoryLog log = new MemoryLog(DiskCondition.INTACT);
+        RaftNode raft;
+        boolean isPaused;
+        int syncIntervalMs = 1;
+        long checkedIndex;
+        long checkedTerm;
+        boolean isUnconfirmed;
+        int revocationCount;
+    }
+
+    private static final long START_EPOCH_MS = 1_800_000_000_000L;
+
+    final Node[] nodes;
+    final SplittableRandom random;
+    final boolean[][] isBlocked;
+    final List<MemoryLog.Entry> releasedEntries = new ArrayList<>();
+    final Map<Long, Integer> leaderByTerm = new HashMap<>();
+    long nowMs;
+    int minDelayMs = 1;
+    int maxDelayMs = 1;
+    double lossProbability;
+    double duplicateProbability;
+    boolean isWitnessReachable = true;
+    boolean hasRolledBackDisk;
+
+    private final PriorityQueue<Message> messages =
+            new PriorityQueue<>(Comparator.comparingLong(Message::deliveryMs).thenComparingLong(Message::sequence));
+    private final Map<Integer, Long> witnessQueries = new HashMap<>();
+    private long messageCount;
+    private long proposalCount;
+    private long witnessTerm;
+
+    TestCluster(int nodeCount, long seed) {
+        random = new SplittableRandom(seed);
+        nodes = new Node[nodeCount];
+        isBlocked = new boolean[nodeCount][nodeCount];
+        for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+            nodes[nodeId] = new Node();
+            start(nodeId);
+        }
+    }
+
+    /** Returns a cluster with a leader, all of whose nodes are recovered. */
+    static TestCluster createRunning(int nodeCount, long seed) {
+        var cluster = new TestCluster(nodeCount, seed);
+        cluster.waitUntilConverged();
+        return cluster;
+    }
+
+    RaftNode getRaft(int nodeId) {
+        return nodes[nodeId].raft;
+    }
+
+    void start(int nodeId) {
+        Node node = nodes[nodeId];
+        node.checkedIndex = 0;
+        RaftTransport transport = (peerId, buffer, offset, length) -> {
+            byte[] bytes = new byte[length];
+            buffer.getBytes(offset, bytes);
+            do {
+                if (random.nextDouble() >= lossProbability && !isBlocked[nodeId][peerId]) {
+                    long deliveryMs = nowMs + random.nextInt(minDelayMs, maxDelayMs + 1);
+                    messages.add(new Message(deliveryMs, messageCount++, nodeId, peerId, new UnsafeBuffer(bytes)));
+                }
+            } while (random.nextDouble() < duplicateProbability);
+        };
+        var listener = new RaftListener() {
+            @Override
+            public void onRoleChange(RaftRole role, long term, int leaderId) {
+                if (role == RaftRole.LEADER) {
+                    assertThat(leaderByTerm.put(term, nodeId))
+                            .as("earlier leader of term=%d", term)
+                            .isNull();
+                }
+            }
+
+            @Override
+            public void onWitnessQuery(long term) {
+                witnessQueries.put(nodeId, term);
+            }
+
+            @Override
+            public void onRecovered(boolean isUnconfirmed) {
+                node.isUnconfirmed = isUnconfirmed;
+            }
+
+            @Override
+            public void onCommitRevoked(long firstRemovedIndex) {
+                node.revocationCount++;
+                node.checkedIndex = Math.min(node.checkedIndex, firstRemovedIndex - 1);
+            }
+        };
+        var config = new RaftConfig(nodeId, nodes.length, Set.of(0), RaftConfig.DEFAULT_ELECTION_TIMEOUT);
+        node.raft = new RaftCore(
+                config,
+                node.log,
+                transport,
+                listener,
+                () -> nowMs * 1_000_000,
+                () -> START_EPOCH_MS + nowMs,
+                random.split());
+    }
+
+    /** Cuts the power: unsynced writes are lost and no link closes. */
+    void crash(int nodeId) {
+        nodes[nodeId].raft = null;
+        nodes[nodeId].isPaused = false;
+        nodes[nodeId].log = nodes[nodeId].log.copyDurableState();
+        witnessQueries.remove(nodeId);
+    }
+
+    void closeLinks(int nodeId) {
+        for (int peerId = 0; peerId < nodes.length; peerId++) {
+            if (peerId != nodeId && isRunning(peerId)) {
+                getRaft(peerId).onLinkClosed(nodeId);
+            }
+        }
+    }
+
+    void restart(int nodeId, MemoryLog log) {
+        crash(nodeId);
+        nodes[nodeId].log = log;
+        start(nodeId);
+    }
+
+    void isolate(int nodeId) {
+        for (int peerId = 0; peerId < nodes.length; peerId++) {
+            isBlocked[nodeId][peerId] = true;
+            isBlocked[peerId][nodeId] = true;
+        }
+    }
+
+    void heal() {
+        for (boolean[] row : isBlocked) {
+            Arrays.fill(row, false);
+        }
+    }
+
+    boolean isRunning(int nodeId) {
+        return getRaft(nodeId) != null && !nodes[nodeId].isPaused;
+    }
+
+    /** Returns the running leader of the highest term, or {@link RaftNode#NO_NODE}. */
+    int findLeader() {
+        int leaderId = RaftNode.NO_NODE;
+        for (int nodeId = 0; nodeId < nodes.length; nodeId++) {
+            if (isRunning(nodeId)
+                    && getRaft(nodeId).getRole() == RaftRole.LEADER
+                    && (leaderId < 0
+                            || getRaft(nodeId).getTerm() > getRaft(leaderId).getTerm())) {
+                leaderId = nodeId;
+            }
+        }
+        return leaderId;
+    }
+
+    int getPeer(int nodeId, int distance) {
+        return (nodeId + distance) % nodes.length;
+    }
+
+    long propose(int nodeId) {
+        var payload = new UnsafeBuffer(new byte[Long.BYTES]);
+        payload.putLong(0, ++proposalCount);
+        return getRaft(nodeId).propose(payload, 0, Long.BYTES);
+    }
+
+    /** Proposes entries on the leader and waits until they are released. */
+    void commitEntries(int entryCount) {
+        waitUntil(() -> findLeader() >= 0 && getRaft(findLeader()).canPropose());
+        int leaderId = findLeader();
+        for (int count = 0; count < entryCount; count++) {
+            assertThat(propose(leaderId)).isPositive();
+        }
+        waitUntil(() -> releasedEntries.size() == nodes[leaderId].log.getLastIndex());
+    }
+
+    /** Returns the simulated milliseconds until {@code condition} held. */
+    long waitUntil(BooleanSupplier condition) {
+        long startMs = nowMs;
+        while (!condition.getAsBoolean()) {
+            assertThat(nowMs - startMs).as("simulated wait in ms").isLessThan(10_000);
+            run(1);
+        }
+        return nowMs - startMs;
+    }
+
+    void waitUntilConverged() {
+        waitUntil(() -> {
+            int leaderId = findLeader();
+            boolean isConverged = leaderId >= 0 && releasedEntries.size() == nodes[leaderId].log.getLastIndex();
+            for (int nodeId = 0; isConverged && nodeId < nodes.length; nodeId++) {
+                isConverged = !isRunning(nodeId)
+                        || (getRaft(leaderId).isVoter(nodeId)
+                                && getRaft(nodeId).isRecovered()
+                                && getRaft(nodeId).getCommitIndex() == releasedEntries.size());
+            }
+            return isConverged;
+        });
+    }
+
+    void run(int durationMs) {
+        for (int step = 0; step < durationMs; step++) {
+            nowMs++;
+            while (!messages.isEmpty() && messages.peek().deliveryMs() <= nowMs) {
+                Message message = messages.remove();
+                if (isRunning(message.targetId())) {
+                    getRaft(message.targetId())
+                            .onMessage(
+                                    message.sourceId(),
+                                    message.buffer(),
+                                    0,
+                                    message.buffer().capacity());
+                }
+            }
+            for (int nodeId = 0; nodeId < nodes.length; nodeId++) {
+                if (isRunning(nodeId)) {
+                    stepNode(nodeId);
+                }
+            }
+        }
+    }
+
+    private void stepNode(int nodeId) {
+        Node node = nodes[nodeId];
+        if (nowMs % node.syncIntervalMs == 0) {
+            node.log.sync();
+        }
+        Long queryTerm = witnessQueries.remove(nodeId);
+        if (queryTerm != null && isWitnessReachable) {
+            witnessTerm = Math.max(witnessTerm, queryTerm);
+            long watermarkTerm =
+                    releasedEntries.isEmpty() ? 0 : releasedEntries.getLast().term();
+            node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, releasedEntries.size());
+        }
+        long snapshotIndex = node.raft.getRequiredSnapshotIndex();
+        if (snapshotIndex > 0) {
+            node.raft.onSnapshotInstalled(
+                    snapshotIndex, releasedEntries.get((int) snapshotIndex - 1).term());
+        }
+        node.raft.poll();
+        releaseAndCheckEntries(node);
+    }
+
+    private void releaseAndCheckEntries(Node node) {
+        RaftNode raft = node.raft;
+        long commitIndex = raft.getCommitIndex();
+        boolean isReleasing = commitIndex >= raft.getTermStartIndex() && raft.getTerm() >= witnessTerm;
+        while (isReleasing && releasedEntries.size() < commitIndex) {
+            releasedEntries.add(node.log.getEntry(releasedEntries.size() + 1L));
+        }
+        // After a rollback, a node may hold committed entries that were never released and are revoked later.
+        if (!hasRolledBackDisk) {
+            assertThat(node.revocationCount).isZero();
+            node.checkedIndex = Math.max(node.checkedIndex, node.log.getBaseIndex());
+            while (node.checkedIndex < Math.min(commitIndex, releasedEntries.size())) {
+                checkEntry(node, ++node.checkedIndex);
+            }
+        }
+        if (isReleasing && node.checkedTerm != raft.getTerm()) {
+            node.checkedTerm = raft.getTerm();
+            if (releasedEntries.getLast().term() <= raft.getTerm()) {
+                assertThat(commitIndex).isEqualTo(releasedEntries.size());
+                checkLog(node);
+            }
+        }
+    }
+
+    void checkLog(Node node) {
+        for (long index = node.log.getBaseIndex() + 1; index <= releasedEntries.size(); index++) {
+            checkEntry(node, index);
+        }
+    }
+
+    private void checkEntry(Node node, long index) {
+        if (!node.log.getEntry(index).equals(releasedEntries.get((int) index - 1))) {
+            throw new AssertionError("released entry differs: index=" + index + " nowMs=" + nowMs);
+        }
+    }
+}
