@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
@@ -65,7 +66,11 @@ public final class AdminCommands {
                 .indexTimeoutMs(market.indexTimeoutMs())
                 .impactNotional(market.impactNotional())
                 .maxOrderLots(market.maxOrderLots())
-                .maxPositionLots(market.maxPositionLots());
+                .maxPositionLots(market.maxPositionLots())
+                .maxPriceTicks(market.maxPriceTicks())
+                .maxOpenInterestLots(market.maxOpenInterestLots())
+                .maxBasisPpm(market.maxBasisPpm())
+                .minSourceCount(market.minSourceCount());
         SetMarketEncoder.TiersEncoder tiers = encoder.tiersCount(market.tiers().size());
         market.tiers()
                 .forEach(
@@ -94,6 +99,11 @@ public final class AdminCommands {
 
     public AdminCommands setWithdrawalsPaused(boolean isPaused) {
         return append(list.begin(new SetWithdrawalsPausedEncoder()).isPaused(isPaused ? Flag.YES : Flag.NO));
+    }
+
+    /** Sets the time from a lost connection to cancel-on-disconnect. */
+    public AdminCommands setDisconnectGrace(long graceMs) {
+        return append(list.begin(new SetDisconnectGraceEncoder()).graceMs(graceMs));
     }
 
     public int getCount() {

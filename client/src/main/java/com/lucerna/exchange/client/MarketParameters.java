@@ -20,6 +20,10 @@ public record MarketParameters(
         long impactNotional,
         long maxOrderLots,
         long maxPositionLots,
+        long maxPriceTicks,
+        long maxOpenInterestLots,
+        int maxBasisPpm,
+        int minSourceCount,
         List<MarginTier> tiers) {
     private static final int NANOS_SCALE = 9;
 

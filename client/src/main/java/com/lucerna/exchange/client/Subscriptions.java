@@ -124,7 +124,7 @@ final class Subscriptions {
             return;
         }
         if (subscription.feed == FeedKind.MARKET || subscription.feed == FeedKind.ACCOUNT) {
-            long sequence = buffer.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
+            long sequence = getSequence(buffer, offset);
             long expectedSequence = subscription.nextSequence;
             subscription.nextSequence = sequence + 1;
             if (expectedSequence != 0 && sequence != expectedSequence) {
@@ -137,11 +137,18 @@ final class Subscriptions {
     private @Nullable Subscription findSubscription(int templateId, DirectBuffer buffer, int offset) {
         if (templateId == DepthReplyDecoder.TEMPLATE_ID || templateId < FIRST_ACCOUNT_TEMPLATE_ID) {
             FeedKind feed = templateId == DepthReplyDecoder.TEMPLATE_ID ? FeedKind.DEPTH : FeedKind.MARKET;
-            int marketId = buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
-            return subscriptions.get(computeKey(feed, marketId));
+            return subscriptions.get(computeKey(feed, getMarketId(buffer, offset)));
         }
         Subscription account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
         return account != null ? account : subscriptions.get(computeKey(FeedKind.FILLS, 0));
+    }
+
+    static long getSequence(DirectBuffer buffer, int offset) {
+        return buffer.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static int getMarketId(DirectBuffer buffer, int offset) {
+        return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
     }
 
     static boolean isEvent(int templateId) {

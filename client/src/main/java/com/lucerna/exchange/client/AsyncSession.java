@@ -1,0 +1,240 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * An {@link ExchangeSession} whose calls return futures. It is used only on its group's thread, where the futures
+ * complete. They fail with an {@link ExchangeException}.
+ */
+public final class AsyncSession {
+    /** Decodes the reply message at {@code offset}, which is valid only during the call. */
+    @FunctionalInterface
+    public interface ReplyDecoder<T> {
+        T decodeReply(DirectBuffer buffer, int offset);
+    }
+
+    private record PendingQuery<T>(ReplyDecoder<T> decoder, CompletableFuture<T> future) {
+        void complete(DirectBuffer buffer, int offset) {
+            if (Messages.getTemplateId(buffer, offset) == QueryErrorDecoder.TEMPLATE_ID) {
+                ResultCode code = Messages.wrapDecoder(new QueryErrorDecoder(), buffer, offset)
+                        .code();
+                future.completeExceptionally(new ExchangeException.QueryRejected(code));
+            } else {
+                future.complete(decoder.decodeReply(buffer, offset));
+            }
+        }
+    }
+
+    private final ExchangeSession session;
+    private final SessionListener observer;
+    private final CompletableFuture<Integer> firstLogin = new CompletableFuture<>();
+    private final Long2ObjectHashMap<CompletableFuture<CommandResult>> pendingCommands = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
+    private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
+    private String lastDisconnectReason = "no gateway has answered";
+
+    /** Creates the session and connects it. {@code observer} gets its connection and stream events. */
+    public AsyncSession(SessionGroup group, SessionOptions options, SessionListener observer) {
+        this.observer = observer;
+        this.session = group.createSession(options, new Dispatcher());
+        session.connect();
+    }
+
+    /** Returns the future of the account id, which completes at the first login. */
+    public CompletableFuture<Integer> getFirstLogin() {
+        return firstLogin;
+    }
+
+    /** Returns the underlying session, for subscriptions and its state. */
+    public ExchangeSession getSession() {
+        return session;
+    }
+
+    public String getLastDisconnectReason() {
+        return lastDisconnectReason;
+    }
+
+    /** Submits a batch, and returns one future for each command. */
+    public List<CompletableFuture<CommandResult>> submit(Commands commands) {
+        int commandCount = commands.getCount();
+        long firstSequence = session.submit(commands);
+        List<CompletableFuture<CommandResult>> futures = new ArrayList<>(commandCount);
+        for (int index = 0; index < commandCount; index++) {
+            var future = new CompletableFuture<CommandResult>();
+            futures.add(future);
+            if (firstSequence == ExchangeSession.NOT_SUBMITTED) {
+                Refusal refusal = session.isConnected() ? Refusal.OVERLOADED : Refusal.NOT_CONNECTED;
+                future.completeExceptionally(new ExchangeException.Refused(refusal, 0));
+            } else {
+                pendingCommands.put(firstSequence + index, future);
+            }
+        }
+        return futures;
+    }
+
+    public <T> CompletableFuture<T> read(byte[] query, ReplyDecoder<T> decoder) {
+        if (session.isClosed()) {
+            return CompletableFuture.failedFuture(new ExchangeException.Refused(Refusal.NOT_CONNECTED, 0));
+        }
+        var future = new CompletableFuture<T>();
+        pendingQueries.put(session.read(query), new PendingQuery<>(decoder, future));
+        return future;
+    }
+
+    public CompletableFuture<AccountState> readAccount() {
+        return read(Queries.encodeAccountQuery(), AccountState::decode);
+    }
+
+    /** Reads every open order of the account, page by page; {@code marketId} 0 means all markets. */
+    public CompletableFuture<List<OrderState>> readOpenOrders(int marketId) {
+        return readOrderPages(marketId, new byte[0], new ArrayList<>());
+    }
+
+    private CompletableFuture<List<OrderState>> readOrderPages(int marketId, byte[] cursor, List<OrderState> orders) {
+        return read(
+                        Queries.encodeOrdersQuery(marketId, Queries.MAX_PAGE_SIZE, cursor),
+                        (buffer, offset) -> OrderState.decodePage(buffer, offset, orders))
+                .thenCompose(nextCursor -> nextCursor.length == 0
+                        ? CompletableFuture.completedFuture(orders)
+                        : readOrderPages(marketId, nextCursor, orders));
+    }
+
+    /** Reads the order {@code orderId}, or if that is 0, the one with {@code clientOrderId}. */
+    public CompletableFuture<Optional<OrderState>> readOrder(long orderId, String clientOrderId) {
+        return read(Queries.encodeOrderQuery(orderId, clientOrderId), (buffer, offset) -> {
+            List<OrderState> orders = new ArrayList<>();
+            OrderState.decodePage(buffer, offset, orders);
+            return orders.stream().findFirst();
+        });
+    }
+
+    public CompletableFuture<List<MarketState>> readMarkets() {
+        return read(Queries.encodeMarketsQuery(0), MarketState::decodeList);
+    }
+
+    public CompletableFuture<Depth> readDepth(int marketId, int levelCount) {
+        return read(Queries.encodeDepthQuery(marketId, levelCount), Depth::decode);
+    }
+
+    public CompletableFuture<ExchangeStatistics> readStatistics() {
+        return read(Queries.encodeExchangeQuery(), ExchangeStatistics::decode);
+    }
+
+    /** Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. */
+    public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
+        var book = new BookSynchronizer(this, marketId, onUpdate);
+        books.put(marketId, book);
+        book.restartSnapshot();
+    }
+
+    public void close() {
+        session.close();
+        failPending("the session was closed");
+    }
+
+    private void failPending(String reason) {
+        var failure = new ExchangeException.SessionFailed(reason);
+        firstLogin.completeExceptionally(failure);
+        List<CompletableFuture<CommandResult>> futures = new ArrayList<>(pendingCommands.values());
+        pendingCommands.clear();
+        futures.forEach(future -> future.completeExceptionally(failure));
+    }
+
+    private final class Dispatcher implements SessionListener {
+        @Override
+        public void onLogin(LoginReplyDecoder reply) {
+            observer.onLogin(reply);
+            firstLogin.complete(reply.accountId());
+        }
+
+        @Override
+        public void onDisconnect(String reason) {
+            lastDisconnectReason = reason;
+            observer.onDisconnect(reason);
+        }
+
+        @Override
+        public void onFailure(String reason) {
+            failPending(reason);
+            observer.onFailure(reason);
+        }
+
+        @Override
+        public void onResult(ResultDecoder result) {
+            CompletableFuture<CommandResult> future = pendingCommands.remove(result.sequence());
+            if (future != null) {
+                future.complete(CommandResult.decode(result));
+            }
+        }
+
+        @Override
+        public void onRefused(long sequence, Refusal refusal, int retryAfterMs) {
+            CompletableFuture<CommandResult> future = pendingCommands.remove(sequence);
+            if (future != null) {
+                future.completeExceptionally(new ExchangeException.Refused(refusal, retryAfterMs));
+            }
+        }
+
+        @Override
+        public void onOutcomeUnknown(long sequence) {
+            var finalOutcome = new CompletableFuture<CommandResult>();
+            CompletableFuture<CommandResult> future = pendingCommands.put(sequence, finalOutcome);
+            if (future != null) {
+                future.completeExceptionally(new ExchangeException.OutcomeUnknown(sequence, finalOutcome));
+            }
+        }
+
+        @Override
+        public void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {
+            PendingQuery<?> query = pendingQueries.remove(readId);
+            if (query != null) {
+                query.complete(buffer, offset);
+            }
+        }
+
+        @Override
+        public void onReadRefused(long readId, Refusal refusal) {
+            PendingQuery<?> query = pendingQueries.remove(readId);
+            if (query != null) {
+                query.future().completeExceptionally(new ExchangeException.Refused(refusal, 0));
+            }
+        }
+
+        @Override
+        public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+            observer.onSubscription(feed, marketId, isAccepted);
+        }
+
+        @Override
+        public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+            BookSynchronizer book =
+                    feed == FeedKind.MARKET ? books.get(Subscriptions.getMarketId(buffer, offset)) : null;
+            if (book != null) {
+                book.handleEvent(buffer, offset, length);
+            }
+            observer.onEvent(feed, templateId, buffer, offset, length);
+        }
+
+        @Override
+        public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+            BookSynchronizer book = feed == FeedKind.MARKET ? books.get(marketId) : null;
+            if (book != null) {
+                book.restartSnapshot();
+            }
+            observer.onStreamGap(feed, marketId, isMarked);
+        }
+    }
+}

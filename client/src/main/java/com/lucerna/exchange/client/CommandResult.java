@@ -1,0 +1,37 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+
+/**
+ * The engine's answer to an acknowledged command. A {@code code} other than {@code OK} is a business reject.
+ *
+ * @param position the input position at which the command executed
+ * @param value an order's filled notional, or the lifetime total of a withdrawal
+ */
+public record CommandResult(
+        long sequence,
+        long position,
+        ResultCode code,
+        OrderStatus status,
+        long orderId,
+        long filledLots,
+        long remainingLots,
+        long value) {
+    static CommandResult decode(ResultDecoder result) {
+        return new CommandResult(
+                result.sequence(),
+                result.position(),
+                result.code(),
+                result.status(),
+                result.orderId(),
+                result.filledLots(),
+                result.remainingLots(),
+                result.value());
+    }
+
+    public boolean isOk() {
+        return code == ResultCode.OK;
+    }
+}

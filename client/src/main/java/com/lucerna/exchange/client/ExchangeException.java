@@ -1,0 +1,77 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.concurrent.CompletableFuture;
+
+/** The reasons for which a call of the SDK ends without a result. */
+public abstract sealed class ExchangeException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private ExchangeException(String message) {
+        super(message, null, false, false);
+    }
+
+    /** The request never takes effect. */
+    public static final class Refused extends ExchangeException {
+        private static final long serialVersionUID = 1L;
+
+        private final Refusal refusal;
+        private final int retryAfterMs;
+
+        public Refused(Refusal refusal, int retryAfterMs) {
+            super("refused: " + refusal + (retryAfterMs > 0 ? ", retryAfterMs=" + retryAfterMs : ""));
+            this.refusal = refusal;
+            this.retryAfterMs = retryAfterMs;
+        }
+
+        public Refusal getRefusal() {
+            return refusal;
+        }
+
+        public int getRetryAfterMs() {
+            return retryAfterMs;
+        }
+    }
+
+    /** The request may or may not take effect. */
+    public static final class OutcomeUnknown extends ExchangeException {
+        private static final long serialVersionUID = 1L;
+
+        private final transient CompletableFuture<CommandResult> finalOutcome;
+
+        OutcomeUnknown(long sequence, CompletableFuture<CommandResult> finalOutcome) {
+            super("the outcome of sequence=" + sequence + " is unknown; it may still take effect");
+            this.finalOutcome = finalOutcome;
+        }
+
+        /** Returns the future that ends when the outcome is known, or when the session is closed before that. */
+        public CompletableFuture<CommandResult> getFinalOutcome() {
+            return finalOutcome;
+        }
+    }
+
+    /** The engine rejected a query. */
+    public static final class QueryRejected extends ExchangeException {
+        private static final long serialVersionUID = 1L;
+
+        private final ResultCode code;
+
+        QueryRejected(ResultCode code) {
+            super("the query was rejected: " + code);
+            this.code = code;
+        }
+
+        public ResultCode getCode() {
+            return code;
+        }
+    }
+
+    /** The session could not log in, or has ended. */
+    public static final class SessionFailed extends ExchangeException {
+        private static final long serialVersionUID = 1L;
+
+        SessionFailed(String reason) {
+            super(reason);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import org.agrona.DirectBuffer;
+
+/** The totals of the whole exchange at an input position. */
+public record ExchangeStatistics(
+        long position,
+        long timeMs,
+        int rulesVersion,
+        int accountCount,
+        int maxAccountId,
+        int maxKeyId,
+        int sessionCount,
+        long restingOrderCount,
+        long stateBytes,
+        long depositCursor,
+        long depositedTotal,
+        long withdrawnTotal,
+        long insuranceCash,
+        long feeCash,
+        long fillCount,
+        long liquidationCount,
+        long bankruptcyCount,
+        long deleverageCount,
+        long epochAnchorTimeMs,
+        long epochLengthMs) {
+    public static ExchangeStatistics decode(DirectBuffer buffer, int offset) {
+        ExchangeReplyDecoder reply = Messages.wrapDecoder(new ExchangeReplyDecoder(), buffer, offset);
+        return new ExchangeStatistics(
+                reply.position(),
+                reply.timeMs(),
+                reply.rulesVersion(),
+                reply.accountCount(),
+                reply.maxAccountId(),
+                reply.maxKeyId(),
+                reply.sessionCount(),
+                reply.restingOrderCount(),
+                reply.stateBytes(),
+                reply.depositCursor(),
+                reply.depositedTotal(),
+                reply.withdrawnTotal(),
+                reply.insuranceCash(),
+                reply.feeCash(),
+                reply.fillCount(),
+                reply.liquidationCount(),
+                reply.bankruptcyCount(),
+                reply.deleverageCount(),
+                reply.epochAnchorTimeMs(),
+                reply.epochLengthMs());
+    }
+}

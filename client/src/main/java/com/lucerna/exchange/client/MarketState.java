@@ -1,0 +1,75 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.client.MarketParameters.MarginTier;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+
+/** A market after its event with {@code sequence}. */
+public record MarketState(
+        MarketParameters parameters,
+        MarketMode mode,
+        long sequence,
+        long indexPriceTicks,
+        long indexTimeMs,
+        long markPriceTicks,
+        long lastPriceTicks,
+        long fundingRatePpb,
+        long nextFundingTimeMs,
+        long openInterestLots,
+        long restingOrderCount) {
+    public static List<MarketState> decodeList(DirectBuffer buffer, int offset) {
+        MarketsReplyDecoder reply = Messages.wrapDecoder(new MarketsReplyDecoder(), buffer, offset);
+        List<MarketState> markets = new ArrayList<>();
+        Map<Integer, List<MarginTier>> tiersByMarket = new HashMap<>();
+        for (MarketsReplyDecoder.MarketsDecoder market : reply.markets()) {
+            List<MarginTier> tiers = new ArrayList<>();
+            tiersByMarket.put(market.marketId(), tiers);
+            var parameters = new MarketParameters(
+                    market.marketId(),
+                    market.symbol(),
+                    market.tickSizeNanos(),
+                    market.lotSizeNanos(),
+                    market.makerFeePpm(),
+                    market.takerFeePpm(),
+                    market.priceBandPpm(),
+                    market.liquidationSlippagePpm(),
+                    market.liquidationPenaltyPpm(),
+                    market.maxFundingRatePpm(),
+                    market.fundingIntervalMs(),
+                    market.indexTimeoutMs(),
+                    market.impactNotional(),
+                    market.maxOrderLots(),
+                    market.maxPositionLots(),
+                    market.maxPriceTicks(),
+                    market.maxOpenInterestLots(),
+                    market.maxBasisPpm(),
+                    market.minSourceCount(),
+                    Collections.unmodifiableList(tiers));
+            markets.add(new MarketState(
+                    parameters,
+                    market.mode(),
+                    market.sequence(),
+                    market.indexPriceTicks(),
+                    market.indexTimeMs(),
+                    market.markPriceTicks(),
+                    market.lastPriceTicks(),
+                    market.fundingRatePpb(),
+                    market.nextFundingTimeMs(),
+                    market.openInterestLots(),
+                    market.restingOrderCount()));
+        }
+        for (MarketsReplyDecoder.TiersDecoder tier : reply.tiers()) {
+            Objects.requireNonNull(tiersByMarket.get(tier.marketId()))
+                    .add(new MarginTier(tier.minNotional(), tier.initialMarginPpm()));
+        }
+        return markets;
+    }
+}

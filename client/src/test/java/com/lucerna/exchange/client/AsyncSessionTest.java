@@ -1,0 +1,312 @@
+package com.lucerna.exchange.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
+import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.HelloEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
+import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+final class AsyncSessionTest {
+    private static final int WINDOW_SIZE = 4;
+
+    private final ScriptedNetwork network = new ScriptedNetwork();
+    private final List<String> notifications = new ArrayList<>();
+    private long nowMs = 1_000_000;
+    private final SessionGroup group =
+            new SessionGroup(network, () -> TimeUnit.MILLISECONDS.toNanos(nowMs), () -> nowMs, new SplittableRandom(1));
+    private final AsyncSession session = new AsyncSession(
+            group,
+            SessionOptions.createDefault(
+                    List.of(InetSocketAddress.createUnresolved("a", 1), InetSocketAddress.createUnresolved("b", 1)),
+                    new ApiKey(7, "secret")),
+            new SessionListener() {
+                @Override
+                public void onFailure(String reason) {
+                    notifications.add(reason);
+                }
+
+                @Override
+                public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+                    notifications.add("gap isMarked=" + isMarked);
+                }
+            });
+
+    @Test
+    void resendsOnlyUnansweredRequestsUnderTheirNumbers() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 10);
+        var results = submitCancels(101, 102, 103);
+        assertThat(takeRequests(first)).containsExactly("11 confirmed=10 [101, 102, 103]");
+        first.deliver(
+                new RefusedEncoder(),
+                refused -> refused.firstSequence(12).count(1).reason(RefusalReason.RATE_LIMITED));
+        advanceTime(1);
+        first.close();
+
+        ScriptedLink second = answerLogin(LoginStatus.ACCEPTED, 11);
+        assertThat(second.address).isNotEqualTo(first.address);
+        assertThat(takeRequests(second)).containsExactly("11 confirmed=10 [101]", "13 confirmed=10 [103]");
+        deliverResult(second, 11);
+        deliverResult(second, 13);
+
+        assertThat(results.get(0).join().sequence()).isEqualTo(11);
+        assertThat(results.get(1).exceptionNow()).hasMessageContaining("RATE_LIMITED");
+        assertThat(results.get(2).join().sequence()).isEqualTo(13);
+        assertThat(session.getSession().getPendingCount()).isZero();
+    }
+
+    @Test
+    void refusesOnlyWhatItNeverSent() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        var sent = submitCancels(1).getFirst();
+        first.close();
+        advanceTime(1);
+        var unsent = submitCancels(2).getFirst();
+        advanceTime(1_000);
+
+        assertThat(unsent.exceptionNow()).isInstanceOf(ExchangeException.Refused.class);
+        var unknown = (ExchangeException.OutcomeUnknown) sent.exceptionNow();
+        ScriptedLink second = answerLogin(LoginStatus.ACCEPTED, 1);
+        assertThat(takeRequests(second)).containsExactly("1 confirmed=0 [1]");
+        deliverResult(second, 1);
+        assertThat(unknown.getFinalOutcome().join().isOk()).isTrue();
+    }
+
+    @Test
+    void staysInsideTheWindowAndKeepsBatchesWhole() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        submitCancels(1, 2, 3);
+        submitCancels(4, 5);
+        assertThat(takeRequests(link)).containsExactly("1 confirmed=0 [1, 2, 3]");
+
+        deliverResult(link, 1);
+        assertThat(takeRequests(link)).containsExactly("4 confirmed=1 [4, 5]");
+    }
+
+    @Test
+    void stopsWhenAnotherClientTookItsSlot() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        var sent = submitCancels(1).getFirst();
+        first.close();
+        answerLogin(LoginStatus.STALE_CONNECTION, 0);
+
+        assertThat(notifications).containsExactly("another client logged in with keyId=7 slot=0");
+        assertThat(sent.exceptionNow()).isInstanceOf(ExchangeException.OutcomeUnknown.class);
+        advanceTime(5_000);
+        assertThat(network.links).hasSize(2);
+    }
+
+    @Test
+    void leavesDrainingGatewayOnlyAfterTheNextLogin() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        first.deliver(new DrainingEncoder(), _ -> {});
+        advanceTime(1);
+        submitCancels(1);
+        assertThat(takeRequests(first)).hasSize(1);
+        assertThat(first.isOpen()).isTrue();
+
+        ScriptedLink second = answerLogin(LoginStatus.ACCEPTED, 0);
+        assertThat(first.isOpen()).isFalse();
+        assertThat(takeRequests(second)).containsExactly("1 confirmed=0 [1]");
+    }
+
+    @Test
+    void leavesSilentGateway() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        advanceTime(4_000);
+        submitCancels(1);
+        advanceTime(1_900);
+        assertThat(first.isOpen()).isTrue();
+        advanceTime(200);
+        assertThat(first.isOpen()).isFalse();
+    }
+
+    @Test
+    void resumesStreamFromTheNextSequenceAndReportsUnmarkedGap() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        acceptSubscription(first);
+        deliverBookEvent(first, 41, BookAction.ADD, 1, 100, 5);
+        first.close();
+
+        ScriptedLink second = answerLogin(LoginStatus.ACCEPTED, 0);
+        assertThat(acceptSubscription(second)).isEqualTo(42);
+        deliverBookEvent(second, 42, BookAction.ADD, 2, 100, 5);
+        assertThat(notifications).isEmpty();
+        deliverBookEvent(second, 44, BookAction.ADD, 3, 100, 5);
+        assertThat(notifications).containsExactly("gap isMarked=false");
+    }
+
+    @Test
+    void buildsBookFromPagesReadWhileItChanges() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        List<Depth> depths = new ArrayList<>();
+        session.watchBook(3, book -> depths.add(book.getDepth(5)));
+        deliverPage(link, 10, 1, 100, new byte[] {1});
+        assertThat(acceptSubscription(link)).isEqualTo(11);
+        deliverBookEvent(link, 11, BookAction.REDUCE, 1, 100, 2);
+        deliverPage(link, 12, 1, 99, new byte[0]);
+        assertThat(depths).isEmpty();
+
+        deliverBookEvent(link, 12, BookAction.ADD, 1, 99, 5);
+        assertThat(depths).containsExactly(new Depth(3, 12, List.of(new Depth.Level(99, 5)), List.of()));
+    }
+
+    @Test
+    void keepsEveryCommandThroughRandomLosses() {
+        var random = new SplittableRandom(20270106);
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        long nextSequence = 1;
+        for (int step = 0; step < 2_000; step++) {
+            if (random.nextInt(3) > 0) {
+                submitCancels(nextSequence++);
+            }
+            if (random.nextInt(4) == 0) {
+                link.close();
+                link = answerLogin(LoginStatus.ACCEPTED, 0);
+                for (String request : takeRequests(link)) {
+                    long sequence = Long.parseLong(request.substring(0, request.indexOf(' ')));
+                    assertThat(request).endsWith("[" + sequence + "]");
+                    if (random.nextInt(4) > 0) {
+                        deliverResult(link, sequence);
+                    }
+                }
+            }
+        }
+        assertThat(session.getSession().getResentCount()).isGreaterThan(500);
+    }
+
+    private void advanceTime(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            nowMs++;
+            group.doWork();
+        }
+    }
+
+    private ScriptedLink answerLogin(LoginStatus status, long lastSequence) {
+        advanceTime(1);
+        ScriptedLink link = network.links.getLast();
+        link.deliver(new HelloEncoder(), _ -> {});
+        link.deliver(
+                new LoginReplyEncoder(),
+                reply -> reply.status(status)
+                        .windowSize(WINDOW_SIZE)
+                        .lastSequence(lastSequence)
+                        .timeMs(nowMs));
+        advanceTime(1);
+        assertThat(link.takeFrames(LoginDecoder.TEMPLATE_ID)).hasSize(1);
+        return link;
+    }
+
+    private List<CompletableFuture<CommandResult>> submitCancels(long... orderIds) {
+        var commands = new Commands();
+        Arrays.stream(orderIds).forEach(commands::cancelOrder);
+        var results = session.submit(commands);
+        advanceTime(1);
+        return results;
+    }
+
+    private static List<String> takeRequests(ScriptedLink link) {
+        return link.takeFrames(RequestsDecoder.TEMPLATE_ID).stream()
+                .map(AsyncSessionTest::describeRequests)
+                .toList();
+    }
+
+    private static String describeRequests(DirectBuffer frame) {
+        RequestsDecoder requests = Messages.wrapDecoder(new RequestsDecoder(), frame, 0);
+        var list = new UnsafeBuffer();
+        requests.wrapCommands(list);
+        List<Long> orderIds = new ArrayList<>();
+        for (int offset = 0; offset < list.capacity(); offset = MessageList.getNextItemOffset(list, offset)) {
+            orderIds.add(Messages.wrapDecoder(new CancelOrderDecoder(), list, offset + MessageList.LENGTH_BYTES)
+                    .orderId());
+        }
+        return requests.firstSequence() + " confirmed=" + requests.confirmedSequence() + " " + orderIds;
+    }
+
+    private void deliverResult(ScriptedLink link, long sequence) {
+        link.deliver(new ResultEncoder(), result -> result.sequence(sequence));
+        advanceTime(1);
+    }
+
+    /** Returns the requested first sequence number. */
+    private long acceptSubscription(ScriptedLink link) {
+        advanceTime(1);
+        long fromSequence = Messages.wrapDecoder(
+                        new SubscribeDecoder(),
+                        link.takeFrames(SubscribeDecoder.TEMPLATE_ID).getLast(),
+                        0)
+                .fromSequence();
+        link.deliver(
+                new SubscriptionReplyEncoder(),
+                reply -> reply.feed(FeedKind.MARKET).marketId(3).nextSequence(fromSequence));
+        return fromSequence;
+    }
+
+    private void deliverBookEvent(
+            ScriptedLink link, long sequence, BookAction action, long orderId, long priceTicks, long lots) {
+        link.deliver(
+                new BookEventEncoder(),
+                event -> event.sequence(sequence)
+                        .marketId(3)
+                        .action(action)
+                        .orderId(orderId)
+                        .priceTicks(priceTicks)
+                        .remainingLots(lots));
+        advanceTime(1);
+    }
+
+    private void deliverPage(ScriptedLink link, long sequence, long orderId, long priceTicks, byte[] cursor) {
+        advanceTime(1);
+        long readId = Messages.wrapDecoder(
+                        new ReadDecoder(),
+                        link.takeFrames(ReadDecoder.TEMPLATE_ID).getLast(),
+                        0)
+                .readId();
+        var writer = new MessageWriter();
+        BookReplyEncoder page =
+                writer.begin(new BookReplyEncoder()).sequence(sequence).marketId(3);
+        page.ordersCount(1)
+                .next()
+                .orderId(orderId)
+                .side(Side.BUY)
+                .priceTicks(priceTicks)
+                .remainingLots(5)
+                .priority(1);
+        page.putCursor(cursor, 0, cursor.length);
+        link.deliver(
+                new ReadReplyEncoder(),
+                reply -> reply.readId(readId).putReply(writer.getBuffer(), 0, MessageWriter.getMessageLength(page)));
+        advanceTime(1);
+    }
+}
