@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Frames between a gateway shard and an operator (170-219). -->
+<!-- Frames between a gateway shard and an operator (170-199), and between operators outside Raft (200-219). -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
                    package="com.lucerna.exchange.protocol.sbe" id="4" version="1" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
@@ -20,12 +20,15 @@
   </types>
 
   <!-- ===== Order port ===== -->
+  <!-- The first frame of a link; it closes an older order link of the same shard. On the order port a shard repeats it
+       whenever it has sent nothing for a second: the leader disconnects the sessions of a shard that stays silent. -->
   <sbe:message name="ShardHello" id="170">
     <field name="shardId" id="1" type="uint16"/>
   </sbe:message>
   <!-- Sent on connection, on each change and every 50 ms. LEADER means ready for inputs: a shard uses the LEADER
        with the highest (generation, term), and resends all that is unanswered whenever that pair, or its link,
-       changes. nextGeneration is the announced or succeeding cluster, or 0. -->
+       changes, or the role returns to LEADER. From SEAL until ABORT the leader reports FOLLOWER. timeMs is the log time
+       that the operator would assign now. nextGeneration is the announced or succeeding cluster, or 0. -->
   <sbe:message name="OperatorStatus" id="171">
     <field name="generation" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
@@ -59,7 +62,8 @@
     <field name="accountId" id="2" type="int32"/>
     <data name="query" id="3" type="Bytes"/>
   </sbe:message>
-  <!-- An empty reply means that this operator cannot answer; the shard asks again. -->
+  <!-- An empty reply means that this operator cannot answer; the shard asks again. On the order port any other reply
+       follows the Outputs of all Inputs that preceded the query on the link. -->
   <sbe:message name="LinkReply" id="175">
     <field name="readId" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
@@ -77,28 +81,91 @@
     <field name="releasedLogIndex" id="4" type="int64"/>
   </sbe:message>
 
+  <!-- From the administrator, to every operator: abort this handoff unless it already has an outcome. -->
+  <sbe:message name="AbortRequest" id="178">
+    <field name="announcementId" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- ===== Feed port: ShardHello, OperatorStatus, LinkQuery and LinkReply too ===== -->
   <!-- Replays the stream from fromSequence (0: nothing), then sends it live. A repeat restarts it. For FILLS,
-       fromSequence is an input position. -->
+       fromSequence is an input position, and records have route 3 and key 0. A non-zero afterPosition states that the
+       shard holds the stream through that input position; with fromSequence 0 the replay starts after it. -->
   <sbe:message name="StreamSubscribe" id="190">
     <field name="stream" id="1" type="StreamKind"/>
     <field name="key" id="2" type="int32"/>
     <field name="fromSequence" id="3" type="int64"/>
+    <field name="afterPosition" id="4" type="int64"/>
   </sbe:message>
   <sbe:message name="StreamUnsubscribe" id="191">
     <field name="stream" id="1" type="StreamKind"/>
     <field name="key" id="2" type="int32"/>
   </sbe:message>
-  <!-- Answers StreamSubscribe before its records. nextSequence 0 means that the next event names it. -->
+  <!-- Answers StreamSubscribe before its records. nextSequence 0 means that the next event names it. The stream is
+       complete through position once nextSequence - 1 is held. After a gap nothing is replayed. -->
   <sbe:message name="StreamStart" id="192">
     <field name="stream" id="1" type="StreamKind"/>
     <field name="key" id="2" type="int32"/>
     <field name="nextSequence" id="3" type="int64"/>
     <field name="hasGap" id="4" type="Flag"/>
+    <field name="position" id="5" type="int64"/>
   </sbe:message>
-  <!-- Verified output records of the subscribed streams, through this position. -->
+  <!-- Verified output records. All records of the started streams through position have been sent; it is 0 in a
+       replay. An empty frame accompanies each periodic OperatorStatus. -->
   <sbe:message name="StreamRecords" id="193">
     <field name="position" id="1" type="int64"/>
     <data name="records" id="2" type="LongBytes"/>
+  </sbe:message>
+
+  <!-- ===== Peer port, within one cluster. Raft's own messages share the link ===== -->
+  <!-- The first frame of a link, then every 50 ms. -->
+  <sbe:message name="PeerClock" id="200">
+    <field name="timeMs" id="1" type="int64"/>
+  </sbe:message>
+  <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
+  <sbe:message name="OutputHash" id="201">
+    <field name="term" id="1" type="int64"/>
+    <field name="logIndex" id="2" type="int64"/>
+    <field name="position" id="3" type="int64"/>
+    <field name="isVerified" id="4" type="Flag"/>
+    <field name="hash" id="5" type="Bytes32"/>
+  </sbe:message>
+  <!-- From the leader: no output hash has a majority, so the receiver restores a snapshot, as the leader does. -->
+  <sbe:message name="HashTie" id="202">
+    <field name="term" id="1" type="int64"/>
+    <field name="logIndex" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- ===== Peer port, between an old cluster (the source) and a new one (the candidate) ===== -->
+  <!-- From each source operator, periodically. -->
+  <sbe:message name="SourceStatus" id="210">
+    <field name="verifiedPosition" id="1" type="int64"/>
+    <field name="verifiedTimeMs" id="2" type="int64"/>
+    <field name="isLeader" id="3" type="Flag"/>
+  </sbe:message>
+  <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
+       neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady
+       means that the sender leads and has reproduced a full state digest. -->
+  <sbe:message name="CandidateReport" id="211">
+    <field name="announcementId" id="1" type="int64"/>
+    <field name="neededEpoch" id="2" type="int64"/>
+    <field name="verifiedPosition" id="3" type="int64"/>
+    <field name="verifiedTimeMs" id="4" type="int64"/>
+    <field name="isReady" id="5" type="Flag"/>
+    <field name="isActive" id="6" type="Flag"/>
+    <field name="hash" id="7" type="Bytes32"/>
+  </sbe:message>
+  <!-- A new streamId starts an export at fromPosition (0: stops it). A repeated one only raises byteLimit, the total of
+       entry bytes after which the source pauses. -->
+  <sbe:message name="ExportRequest" id="212">
+    <field name="streamId" id="1" type="int64"/>
+    <field name="fromPosition" id="2" type="int64"/>
+    <field name="byteLimit" id="3" type="int64"/>
+  </sbe:message>
+  <!-- Verified log entries at consecutive positions, each after its int32 length. isPruned ends the stream: this
+       operator no longer holds the requested position. -->
+  <sbe:message name="ExportedEntries" id="213">
+    <field name="streamId" id="1" type="int64"/>
+    <field name="isPruned" id="2" type="Flag"/>
+    <data name="entries" id="3" type="LongBytes"/>
   </sbe:message>
 </sbe:messageSchema>
