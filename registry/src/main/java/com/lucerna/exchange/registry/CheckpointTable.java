@@ -1,0 +1,162 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RequestChecks.checkRange;
+
+import com.lucerna.exchange.checkpoint.CanonicalReader;
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The registered checkpoints. Lifetime totals never fall, so only the latest checkpoint's leaves are kept. The caller
+ * holds a transaction.
+ */
+final class CheckpointTable {
+    private final Database database;
+    private final Ledger ledger;
+    private WithdrawalTree cachedTree = new WithdrawalTree(List.of());
+
+    CheckpointTable(Database database, Ledger ledger) {
+        this.database = database;
+        this.ledger = ledger;
+    }
+
+    long getLatestEpoch() {
+        return database.queryLong("SELECT coalesce(max(epoch), ?) FROM checkpoints", RegistryStatus.NO_EPOCH);
+    }
+
+    Optional<CheckpointCertificate> findCheckpoint(long epoch) {
+        return database.findRow(
+                CheckpointTable::mapCertificate, "SELECT certificate FROM checkpoints WHERE epoch = ?", epoch);
+    }
+
+    List<CheckpointCertificate> getCheckpoints(long afterEpoch, int limit) {
+        checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
+        return database.queryRows(
+                CheckpointTable::mapCertificate,
+                "SELECT certificate FROM checkpoints WHERE epoch > ? ORDER BY epoch LIMIT ?",
+                afterEpoch,
+                limit);
+    }
+
+    /** Adds a checkpoint whose signatures the caller has verified. */
+    void addCheckpoint(CheckpointSubmission submission) {
+        Checkpoint checkpoint = submission.certificate().checkpoint();
+        checkRange("epoch", checkpoint.epoch(), 0, Long.MAX_VALUE);
+        Optional<CheckpointCertificate> registered = findCheckpoint(checkpoint.epoch());
+        if (registered.isPresent()) {
+            if (!registered.get().checkpoint().equals(checkpoint)) {
+                throw new RegistryRefusalException(
+                        RefusalCode.CONFLICTING_CHECKPOINT,
+                        "epoch=" + checkpoint.epoch() + " has a different checkpoint");
+            }
+            return;
+        }
+        checkVaultCoverage(checkpoint, submission.leaves());
+        WithdrawalTree tree = buildTree(checkpoint, submission.leaves());
+        if (checkpoint.epoch() > getLatestEpoch()) {
+            replaceLeaves(tree, submission.leaves());
+        }
+        var writer = new CanonicalWriter();
+        submission.certificate().writeTo(writer);
+        database.executeUpdate("INSERT INTO checkpoints VALUES (?, ?)", checkpoint.epoch(), writer.toBytes());
+    }
+
+    Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
+        checkRange("accountId", accountId, 0, Integer.MAX_VALUE);
+        return findCheckpoint(getLatestEpoch())
+                .map(CheckpointCertificate::checkpoint)
+                .flatMap(latest -> loadTree(latest.withdrawalRoot()).createProof(latest.epoch(), accountId));
+    }
+
+    void checkProof(WithdrawalProof proof) {
+        Checkpoint checkpoint = findCheckpoint(proof.epoch())
+                .orElseThrow(() -> new RegistryRefusalException(
+                        RefusalCode.UNKNOWN_CHECKPOINT, "epoch=" + proof.epoch() + " has no registered checkpoint"))
+                .checkpoint();
+        if (!proof.verifyAgainst(checkpoint)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_PROOF,
+                    "the proof does not lead to the withdrawal root of epoch=" + proof.epoch());
+        }
+    }
+
+    /**
+     * Operators sign only a state whose balances and withdrawals add up to its deposited total. If that total entered
+     * the vault, then the vault covers everything that the state owes.
+     */
+    private void checkVaultCoverage(Checkpoint checkpoint, List<WithdrawalLeaf> leaves) {
+        long receivedTotal = ledger.getDepositedTotal(checkpoint.depositCursor());
+        if (checkpoint.depositCursor() > ledger.getLastDepositNumber() || checkpoint.depositedTotal() > receivedTotal) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INCONSISTENT_CHECKPOINT,
+                    "depositedTotal=" + checkpoint.depositedTotal() + " at depositCursor=" + checkpoint.depositCursor()
+                            + " is not covered: receivedTotal=" + receivedTotal + " lastDepositNumber="
+                            + ledger.getLastDepositNumber());
+        }
+        long remainingTotal = checkpoint.depositedTotal();
+        for (WithdrawalLeaf leaf : leaves) {
+            if (leaf.withdrawnTotal() > remainingTotal) {
+                throw new RegistryRefusalException(
+                        RefusalCode.INCONSISTENT_CHECKPOINT,
+                        "the withdrawals exceed depositedTotal=" + checkpoint.depositedTotal());
+            }
+            remainingTotal -= leaf.withdrawnTotal();
+        }
+    }
+
+    private static WithdrawalTree buildTree(Checkpoint checkpoint, List<WithdrawalLeaf> leaves) {
+        WithdrawalTree tree;
+        try {
+            tree = new WithdrawalTree(leaves);
+        } catch (IllegalArgumentException e) {
+            throw new RegistryRefusalException(RefusalCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+        }
+        if (!tree.getRoot().equals(checkpoint.withdrawalRoot())) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INVALID_PROOF,
+                    "the leaves have root=" + tree.getRoot() + ", expected=" + checkpoint.withdrawalRoot());
+        }
+        return tree;
+    }
+
+    private void replaceLeaves(WithdrawalTree tree, List<WithdrawalLeaf> leaves) {
+        String root = tree.getRoot().toString();
+        database.executeUpdate("DELETE FROM latest_leaves WHERE withdrawal_root != ?", root);
+        database.executeUpdate(
+                "INSERT OR IGNORE INTO latest_leaves VALUES (?, ?)",
+                root,
+                new CanonicalWriter().writeList(leaves, WithdrawalLeaf::writeTo).toBytes());
+        cachedTree = tree;
+    }
+
+    /** The cache is keyed by the root, so a transaction that rolled back cannot leave it wrong. */
+    private WithdrawalTree loadTree(Digest root) {
+        if (!cachedTree.getRoot().equals(root)) {
+            byte[] leaves = database.findRow(
+                            row -> row.getBytes(1),
+                            "SELECT leaves FROM latest_leaves WHERE withdrawal_root = ?",
+                            root.toString())
+                    .orElseThrow();
+            cachedTree = new WithdrawalTree(new CanonicalReader(leaves).readList(WithdrawalLeaf::readFrom));
+        }
+        return cachedTree;
+    }
+
+    private static CheckpointCertificate mapCertificate(ResultSet row) throws SQLException {
+        return CheckpointCertificate.readFrom(new CanonicalReader(row.getBytes(1)));
+    }
+}

@@ -1,0 +1,211 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RequestChecks.checkRange;
+
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.Ed25519Signature;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositRequest;
+import com.lucerna.exchange.settlement.FundingReceipt;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.Wallet;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wallets and the vault. Invariant: the wallets' balances plus the vault equal the minted total. The caller holds a
+ * transaction.
+ */
+final class Ledger {
+    /** Bounds the minted total and the lifetime deposits, so that no sum here or in the engine overflows. */
+    static final long MAX_TOTAL = 1L << 59;
+
+    /** The engine has no account above this id, so a deposit to one would be lost. */
+    static final int MAX_ACCOUNT_ID = (1 << 22) - 1;
+
+    private final Database database;
+    private final RegistryGenesis genesis;
+
+    Ledger(Database database, RegistryGenesis genesis) {
+        this.database = database;
+        this.genesis = genesis;
+    }
+
+    long getLastDepositNumber() {
+        return database.queryLong("SELECT max(number) FROM deposits");
+    }
+
+    /** Returns the sum of the deposits numbered up to {@code lastNumber}. */
+    long getDepositedTotal(long lastNumber) {
+        return database.queryLong("SELECT deposited_total FROM deposits WHERE number = ?", lastNumber);
+    }
+
+    long getPaidTotal() {
+        return database.queryLong("SELECT paid_total FROM totals");
+    }
+
+    List<Deposit> getDeposits(long afterNumber, int limit) {
+        checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
+        return database.queryRows(
+                Ledger::mapDeposit,
+                "SELECT number, account_id, amount FROM deposits WHERE number > ? ORDER BY number LIMIT ?",
+                afterNumber,
+                limit);
+    }
+
+    Wallet getWallet(int accountId) {
+        checkRange("accountId", accountId, 0, MAX_ACCOUNT_ID);
+        return database.findRow(
+                        row -> new Wallet(accountId, row.getLong(1), row.getLong(2)),
+                        "SELECT balance, paid_total FROM wallets WHERE account_id = ?",
+                        accountId)
+                .orElse(new Wallet(accountId, 0, 0));
+    }
+
+    FundingReceipt fundAccounts(FundingRequest request) {
+        checkRange("number of grants", request.grants().size(), 1, FundingRequest.MAX_GRANT_COUNT);
+        byte[] message = request.encodeMessage(genesis.exchangeId());
+        authorizeFunding(request.signature(), message);
+        String requestDigest = Digest.computeSha256(message).toString();
+        Optional<String> earlierDigest = database.findRow(
+                row -> row.getString(1),
+                "SELECT request_digest FROM fundings WHERE request_id = ?",
+                request.requestId());
+        if (earlierDigest.isEmpty()) {
+            applyGrants(request.grants());
+            database.executeUpdate(
+                    "INSERT INTO fundings VALUES (?, ?, ?)",
+                    request.requestId(),
+                    requestDigest,
+                    getLastDepositNumber());
+        } else if (!earlierDigest.get().equals(requestDigest)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.REQUEST_ID_REUSED, "requestId=" + request.requestId() + " had different grants");
+        }
+        return new FundingReceipt(database.queryLong(
+                "SELECT last_deposit_number FROM fundings WHERE request_id = ?", request.requestId()));
+    }
+
+    Deposit depositFunds(DepositRequest request) {
+        Wallet wallet = getWallet(request.accountId());
+        checkRange("amount", request.amount(), 1, MAX_TOTAL);
+        if (!genesis.deriveWalletKey(request.accountId()).verifyRequest(request)) {
+            throw new RegistryRefusalException(
+                    RefusalCode.UNAUTHORIZED,
+                    "the authenticator is not from the wallet key of accountId=" + request.accountId());
+        }
+        Optional<Deposit> earlier = database.findRow(
+                Ledger::mapDeposit,
+                "SELECT number, account_id, amount FROM deposits WHERE account_id = ? AND request_id = ?",
+                request.accountId(),
+                request.requestId());
+        if (earlier.isPresent()) {
+            if (earlier.get().amount() != request.amount()) {
+                throw new RegistryRefusalException(
+                        RefusalCode.REQUEST_ID_REUSED,
+                        "requestId=" + request.requestId() + " had amount="
+                                + earlier.get().amount());
+            }
+            return earlier.get();
+        }
+        if (request.amount() > wallet.balance()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.INSUFFICIENT_FUNDS,
+                    "amount=" + request.amount() + " exceeds the wallet's balance=" + wallet.balance());
+        }
+        database.executeUpdate(
+                "UPDATE wallets SET balance = balance - ? WHERE account_id = ?", request.amount(), request.accountId());
+        long lastNumber = getLastDepositNumber();
+        var deposit = new Deposit(lastNumber + 1, request.accountId(), request.amount());
+        insertDeposit(deposit, getDepositedTotal(lastNumber), request.requestId());
+        return deposit;
+    }
+
+    /** Pays what a proven {@code leaf} covers beyond the account's earlier payments. */
+    ClaimReceipt payWithdrawal(WithdrawalLeaf leaf) {
+        long amount =
+                Math.max(0, leaf.withdrawnTotal() - getWallet(leaf.accountId()).paidTotal());
+        if (amount > 0) {
+            long vaultBalance = getDepositedTotal(getLastDepositNumber()) - getPaidTotal();
+            if (amount > vaultBalance) {
+                throw new RegistryRefusalException(
+                        RefusalCode.INSUFFICIENT_FUNDS, "amount=" + amount + " exceeds vaultBalance=" + vaultBalance);
+            }
+            creditWallet(leaf.accountId(), amount, amount);
+            database.executeUpdate("UPDATE totals SET paid_total = paid_total + ?", amount);
+        }
+        return new ClaimReceipt(amount, getWallet(leaf.accountId()));
+    }
+
+    private void authorizeFunding(@Nullable Ed25519Signature signature, byte[] message) {
+        if (signature == null && !genesis.isFaucetEnabled()) {
+            throw new RegistryRefusalException(
+                    RefusalCode.FAUCET_DISABLED,
+                    "this exchange has no faucet; funding needs the administrator's signature");
+        }
+        if (signature != null && !genesis.administratorKey().verifySignature(message, signature)) {
+            throw new RegistryRefusalException(RefusalCode.UNAUTHORIZED, "the signature is not the administrator's");
+        }
+    }
+
+    private void applyGrants(List<Grant> grants) {
+        long mintedTotal = database.queryLong("SELECT minted_total FROM totals");
+        long lastNumber = getLastDepositNumber();
+        long depositedTotal = getDepositedTotal(lastNumber);
+        for (Grant grant : grants) {
+            checkRange("accountId", grant.accountId(), 0, MAX_ACCOUNT_ID);
+            checkRange("walletAmount", grant.walletAmount(), 0, MAX_TOTAL);
+            checkRange("depositAmount", grant.depositAmount(), 0, MAX_TOTAL);
+            mintedTotal = addWithinLimit("mintedTotal", mintedTotal, grant.walletAmount() + grant.depositAmount());
+            if (grant.walletAmount() > 0) {
+                creditWallet(grant.accountId(), grant.walletAmount(), 0);
+            }
+            if (grant.depositAmount() > 0) {
+                depositedTotal = insertDeposit(
+                        new Deposit(++lastNumber, grant.accountId(), grant.depositAmount()), depositedTotal, null);
+            }
+        }
+        database.executeUpdate("UPDATE totals SET minted_total = ?", mintedTotal);
+    }
+
+    /** Returns the deposited total that includes {@code deposit}. */
+    private long insertDeposit(Deposit deposit, long previousTotal, @Nullable Long requestId) {
+        long depositedTotal = addWithinLimit("depositedTotal", previousTotal, deposit.amount());
+        database.executeUpdate(
+                "INSERT INTO deposits VALUES (?, ?, ?, ?, ?)",
+                deposit.number(),
+                deposit.accountId(),
+                deposit.amount(),
+                depositedTotal,
+                requestId);
+        return depositedTotal;
+    }
+
+    private void creditWallet(int accountId, long amount, long paidAmount) {
+        database.executeUpdate("""
+                INSERT INTO wallets VALUES (?, ?, ?) ON CONFLICT DO UPDATE
+                SET balance = balance + excluded.balance, paid_total = paid_total + excluded.paid_total
+                """, accountId, amount, paidAmount);
+    }
+
+    private static long addWithinLimit(String name, long total, long amount) {
+        if (amount > MAX_TOTAL - total) {
+            throw new RegistryRefusalException(
+                    RefusalCode.SUPPLY_LIMIT, name + "=" + total + " plus amount=" + amount + " exceeds " + MAX_TOTAL);
+        }
+        return total + amount;
+    }
+
+    private static Deposit mapDeposit(ResultSet row) throws SQLException {
+        return new Deposit(row.getLong(1), row.getInt(2), row.getLong(3));
+    }
+}

@@ -1,0 +1,156 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.DepositRequest;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+
+/** Maps HTTP requests to calls of a {@link Registry}. */
+final class RegistryRoutes {
+    static final int MAX_BODY_BYTES = 64 << 10;
+    static final int MAX_BULK_BODY_BYTES = 64 << 20;
+
+    private static final int MAX_CONCURRENT_BULK_BODIES = 4;
+    private static final int DEFAULT_PAGE_LENGTH = 1000;
+    private static final Pattern PATH = Pattern.compile("/v1/([a-z]+)(?:/([^/]+))?");
+    private static final Pattern PAGE_PARAMETER = Pattern.compile("(after|limit)=(.*)");
+
+    private final Registry registry;
+    private final Semaphore bulkPermits = new Semaphore(MAX_CONCURRENT_BULK_BODIES, true);
+
+    private record Page(long after, int limit) {}
+
+    RegistryRoutes(Registry registry) {
+        this.registry = registry;
+    }
+
+    /** Returns the value of the response's body. */
+    Object handleRequest(String method, URI uri, InputStream body) throws IOException {
+        Matcher path = PATH.matcher(String.valueOf(uri.getRawPath()));
+        String route = path.matches() ? method + " " + path.group(1) + (path.group(2) == null ? "" : "/{id}") : "";
+        return switch (route) {
+            case "GET status" -> registry.getStatus();
+            case "GET clusters" -> registry.getClusters();
+            case "GET wallets/{id}" -> registry.getWallet(parseInt("accountId", path.group(2)));
+            case "GET proofs/{id}" ->
+                registry.findWithdrawalProof(parseInt("accountId", path.group(2)))
+                        .orElseThrow(() ->
+                                createNotFound("no checkpoint covers a withdrawal of accountId=" + path.group(2)));
+            case "GET checkpoints/{id}" ->
+                registry.findCheckpoint(parseLong("epoch", path.group(2)))
+                        .orElseThrow(() -> createNotFound("epoch=" + path.group(2) + " has no registered checkpoint"));
+            case "GET deposits" -> {
+                Page page = parsePage(uri);
+                yield registry.getDeposits(page.after(), page.limit());
+            }
+            case "GET checkpoints" -> {
+                Page page = parsePage(uri);
+                yield registry.getCheckpoints(page.after(), page.limit());
+            }
+            case "POST deposits" -> registry.depositFunds(readBody(body, MAX_BODY_BYTES, DepositRequest.class));
+            case "POST claims" -> registry.claimWithdrawal(readBody(body, MAX_BODY_BYTES, WithdrawalProof.class));
+            case "POST fundings" -> handleBulkBody(body, FundingRequest.class, registry::fundAccounts);
+            case "POST checkpoints" ->
+                handleBulkBody(body, CheckpointSubmission.class, submission -> {
+                    registry.postCheckpoint(submission);
+                    return Map.of();
+                });
+            case "POST announcements" -> {
+                registry.postAnnouncement(readBody(body, MAX_BODY_BYTES, SignedAnnouncement.class));
+                yield Map.of();
+            }
+            case "POST aborts" -> {
+                registry.postAbort(readBody(body, MAX_BODY_BYTES, AbortCertificate.class));
+                yield Map.of();
+            }
+            default -> throw createNotFound("no route has method=" + method + " path=" + uri.getRawPath());
+        };
+    }
+
+    /** Bounds memory: only a few requests at a time may hold more than {@link #MAX_BODY_BYTES}. */
+    private <T> Object handleBulkBody(InputStream body, Class<T> type, Function<T, Object> handler) throws IOException {
+        byte[] prefix = body.readNBytes(MAX_BODY_BYTES);
+        if (prefix.length < MAX_BODY_BYTES) {
+            return handler.apply(parseJson(prefix, type));
+        }
+        bulkPermits.acquireUninterruptibly();
+        try {
+            return handler.apply(readBody(
+                    new SequenceInputStream(new ByteArrayInputStream(prefix), body), MAX_BULK_BODY_BYTES, type));
+        } finally {
+            bulkPermits.release();
+        }
+    }
+
+    private static <T> T readBody(InputStream body, int maxBytes, Class<T> type) throws IOException {
+        byte[] json = body.readNBytes(maxBytes + 1);
+        if (json.length > maxBytes) {
+            throw new RegistryRefusalException(RefusalCode.REQUEST_TOO_LARGE, "the body exceeds maxBytes=" + maxBytes);
+        }
+        return parseJson(json, type);
+    }
+
+    private static <T> T parseJson(byte[] json, Class<T> type) {
+        try {
+            return Optional.ofNullable(RegistryJson.MAPPER.readValue(json, type))
+                    .orElseThrow(() -> createInvalid("the body is null"));
+        } catch (JacksonException e) {
+            throw createInvalid("the body is not a valid " + type.getSimpleName() + ": " + e.getOriginalMessage());
+        }
+    }
+
+    private static Page parsePage(URI uri) {
+        var page = new Page(-1, DEFAULT_PAGE_LENGTH);
+        for (String parameter :
+                uri.getRawQuery() == null ? new String[0] : uri.getRawQuery().split("&", -1)) {
+            Matcher matcher = PAGE_PARAMETER.matcher(parameter);
+            if (!matcher.matches()) {
+                throw createInvalid("unknown parameter=" + parameter + "; expected after or limit");
+            }
+            page = matcher.group(1).equals("after")
+                    ? new Page(parseLong("after", matcher.group(2)), page.limit())
+                    : new Page(page.after(), parseInt("limit", matcher.group(2)));
+        }
+        return page;
+    }
+
+    private static int parseInt(String name, String text) {
+        long value = parseLong(name, text);
+        RequestChecks.checkRange(name, value, 0, Integer.MAX_VALUE);
+        return (int) value;
+    }
+
+    private static long parseLong(String name, String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException _) {
+            throw createInvalid(name + "=" + text + " is not a 64-bit integer");
+        }
+    }
+
+    private static RegistryRefusalException createNotFound(String message) {
+        return new RegistryRefusalException(RefusalCode.NOT_FOUND, message);
+    }
+
+    private static RegistryRefusalException createInvalid(String message) {
+        return new RegistryRefusalException(RefusalCode.INVALID_REQUEST, message);
+    }
+}

@@ -1,0 +1,87 @@
+package com.lucerna.exchange.registry.command;
+
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryException;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.Wallet;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options and error handling of the commands that call the registry. */
+abstract class RegistryClientCommand implements Subcommand, Runnable {
+    @Mixin
+    private DeploymentOption deploymentOption = new DeploymentOption();
+
+    @ArgGroup(exclusive = false, heading = "Without a deployment directory:%n")
+    private @Nullable RemoteOptions remoteOptions;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    /** The address of a registry and the authority that certified it. */
+    static final class RemoteOptions {
+        @Option(names = "--registry", required = true, paramLabel = "URL", description = "Such as https://host:port.")
+        private URI uri = URI.create("");
+
+        @Option(names = "--ca", required = true, paramLabel = "FILE", description = "The exchange's ca.pem.")
+        private Path authorityFile = Path.of("");
+    }
+
+    abstract void callRegistry(Registry registry);
+
+    @Override
+    public final void run() {
+        try (HttpRegistry registry = createClient()) {
+            callRegistry(registry);
+        } catch (RegistryException | IllegalArgumentException e) {
+            throw new UserInputException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    final Deployment loadDeployment() {
+        return deploymentOption.loadDeployment();
+    }
+
+    final void printLine(String line) {
+        Objects.requireNonNull(spec).commandLine().getOut().println(line);
+    }
+
+    static String formatAmount(long cashUnits) {
+        return Decimals.toCashAmount(cashUnits).toPlainString();
+    }
+
+    static String formatWallet(Wallet wallet) {
+        return "account=" + wallet.accountId() + " wallet_balance=" + formatAmount(wallet.balance()) + " paid_total="
+                + formatAmount(wallet.paidTotal());
+    }
+
+    static WithdrawalProof fetchProof(Registry registry, int accountId) {
+        return registry.findWithdrawalProof(accountId)
+                .orElseThrow(() -> new UserInputException("no registered checkpoint covers a withdrawal of account="
+                        + accountId + "; a withdrawal can be claimed after the next checkpoint"));
+    }
+
+    private HttpRegistry createClient() {
+        if (remoteOptions == null) {
+            return HttpRegistry.createClient(loadDeployment());
+        }
+        if (!"https".equals(remoteOptions.uri.getScheme())) {
+            throw new UserInputException("--registry=" + remoteOptions.uri + " is not an https URL");
+        }
+        return new HttpRegistry(remoteOptions.uri, RegistryTls.createClientContext(remoteOptions.authorityFile));
+    }
+}

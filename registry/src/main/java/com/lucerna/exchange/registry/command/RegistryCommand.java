@@ -1,0 +1,102 @@
+package com.lucerna.exchange.registry.command;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.registry.RegistryGenesis;
+import com.lucerna.exchange.registry.RegistryServer;
+import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.telemetry.Logging;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.telemetry.TelemetryServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs the registry until the process is stopped. Every answer is already synced, so it needs no shutdown step. */
+@Command(name = "registry", description = "Runs the settlement registry in the foreground.")
+public final class RegistryCommand implements Subcommand, Callable<Integer> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RegistryCommand.class);
+
+    @Mixin
+    private DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Logging.enableServerLogs();
+        Deployment deployment = deploymentOption.loadDeployment();
+        ExchangeConfig.RegistryConfig config = deployment.exchange().registry();
+        var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
+        try (SqliteRegistry registry = openRegistry(deployment);
+                var server = new RegistryServer(registry, config.resolveAddress(), createServerContext(deployment));
+                var telemetry = new TelemetryServer(
+                        statusAddress,
+                        createMetrics(registry),
+                        () -> true,
+                        () -> RegistryJson.MAPPER.writeValueAsString(registry.getStatus()))) {
+            LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+
+    /** A new database after the first would reuse deposit numbers and pay withdrawals again, so it is refused. */
+    private static SqliteRegistry openRegistry(Deployment deployment) throws IOException {
+        Path directory = Files.createDirectories(deployment.getDataDirectory(Deployment.REGISTRY_NAME));
+        Path databaseFile = directory.resolve(SqliteRegistry.DATABASE_FILE_NAME);
+        Path markerFile = deployment.getKeyDirectory(Deployment.REGISTRY_NAME).resolve("database-created");
+        if (Files.exists(markerFile) && (!Files.exists(databaseFile) || Files.size(databaseFile) == 0)) {
+            throw new UserInputException(
+                    databaseFile + " is missing or empty, but this registry has run before; restore it from a backup");
+        }
+        SqliteRegistry registry = SqliteRegistry.openFile(databaseFile, RegistryGenesis.loadGenesis(deployment));
+        if (!Files.exists(markerFile)) {
+            SecretFiles.createPrivateFile(
+                    markerFile, "While this file exists, the registry does not create a new database.\n");
+        }
+        return registry;
+    }
+
+    private static SSLContext createServerContext(Deployment deployment) {
+        Path certificateFile = deployment.getCertificateFile(Deployment.REGISTRY_NAME);
+        Path keyFile = deployment.getTlsKeyFile(Deployment.REGISTRY_NAME);
+        try {
+            var builder = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile());
+            return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+        } catch (IOException | IllegalArgumentException e) {
+            throw new UserInputException("cannot load the registry's TLS key: " + e.getMessage(), e);
+        }
+    }
+
+    private static Metrics createMetrics(Registry registry) {
+        var metrics = new Metrics();
+        metrics.registerGauge(
+                "registry_latest_epoch",
+                "The highest registered epoch",
+                () -> registry.getStatus().latestEpoch());
+        metrics.registerGauge(
+                "registry_vault_balance_units",
+                "The vault's balance",
+                () -> registry.getStatus().vaultBalance());
+        metrics.registerGauge(
+                "registry_last_deposit_number",
+                "The last deposit's number",
+                () -> registry.getStatus().lastDepositNumber());
+        return metrics;
+    }
+}

@@ -1,0 +1,67 @@
+package com.lucerna.exchange.registry.command;
+
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Shows a wallet, and optionally funds it or exports its key. */
+@Command(name = "wallet", description = "Shows an account's simulated wallet, funds it, or exports its key.")
+public final class WalletCommand extends AccountCommand {
+    @Option(
+            names = "--fund",
+            paramLabel = "AMOUNT",
+            description =
+                    "Creates money in the wallet, from the faucet if there is one, otherwise with the administrator's key.")
+    private @Nullable BigDecimal fundingAmount;
+
+    @Option(
+            names = "--export-key",
+            paramLabel = "FILE",
+            description = "Writes the key that authorizes the wallet's deposits. Needs the administrator's keys.")
+    private @Nullable Path keyFile;
+
+    @Override
+    void callRegistry(Registry registry) {
+        if (keyFile != null) {
+            if (Files.exists(keyFile)) {
+                throw new UserInputException("--export-key=" + keyFile + " already exists");
+            }
+            SecretFiles.writeSecret(
+                    keyFile,
+                    DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId())
+                            .getSecret()
+                            .toBytes());
+        }
+        if (fundingAmount != null) {
+            fundWallet(registry, List.of(new Grant(getAccountId(), Decimals.toCashUnits(fundingAmount), 0)));
+        }
+        printLine(formatWallet(registry.getWallet(getAccountId())));
+    }
+
+    private void fundWallet(Registry registry, List<Grant> grants) {
+        long requestId = new SecureRandom().nextLong();
+        RegistryStatus status = registry.getStatus();
+        registry.fundAccounts(
+                status.isFaucetEnabled()
+                        ? FundingRequest.createFaucetRequest(requestId, grants)
+                        : FundingRequest.createSignedRequest(
+                                status.exchangeId(),
+                                requestId,
+                                grants,
+                                DeploymentIdentities.loadSigningKey(loadDeployment(), Deployment.ADMINISTRATOR_NAME)));
+    }
+}

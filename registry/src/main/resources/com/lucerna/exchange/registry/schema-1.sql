@@ -1,0 +1,38 @@
+CREATE TABLE totals (
+    exchange_id TEXT NOT NULL,
+    minted_total INTEGER NOT NULL,
+    paid_total INTEGER NOT NULL
+) STRICT;
+CREATE TABLE wallets (
+    account_id INTEGER PRIMARY KEY,
+    balance INTEGER NOT NULL CHECK (balance >= 0),
+    paid_total INTEGER NOT NULL CHECK (paid_total >= 0)
+) STRICT;
+CREATE TABLE deposits (
+    number INTEGER PRIMARY KEY,
+    account_id INTEGER NOT NULL,
+    amount INTEGER NOT NULL CHECK (amount > 0),
+    deposited_total INTEGER NOT NULL,
+    request_id INTEGER
+) STRICT;
+CREATE UNIQUE INDEX deposits_by_request ON deposits (account_id, request_id) WHERE request_id IS NOT NULL;
+CREATE TABLE fundings (
+    request_id INTEGER PRIMARY KEY,
+    request_digest TEXT NOT NULL,
+    last_deposit_number INTEGER NOT NULL
+) STRICT;
+CREATE TABLE checkpoints (
+    epoch INTEGER PRIMARY KEY,
+    certificate BLOB NOT NULL
+) STRICT;
+CREATE TABLE latest_leaves (
+    withdrawal_root TEXT PRIMARY KEY,
+    leaves BLOB NOT NULL
+) STRICT;
+CREATE TABLE clusters (
+    ordinal INTEGER PRIMARY KEY,
+    announcement_id INTEGER NOT NULL UNIQUE,
+    announcement BLOB NOT NULL,
+    signature BLOB,
+    state TEXT NOT NULL
+) STRICT;

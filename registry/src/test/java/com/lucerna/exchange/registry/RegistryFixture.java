@@ -1,0 +1,124 @@
+package com.lucerna.exchange.registry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.checkpoint.Abort;
+import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.MemberSignature;
+import com.lucerna.exchange.checkpoint.Signable;
+import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Seeded keys and signed statements for the registry's tests. Generations 1 and 3 have 3 members, and 2 has 5. */
+final class RegistryFixture {
+    static final String EXCHANGE_ID = "test";
+    static final SigningKey ADMINISTRATOR_KEY = SigningKey.generateKey(new SplittableRandom(0));
+    static final RegistryGenesis GENESIS = createGenesis(EXCHANGE_ID, true);
+    static final int ACCOUNT_ID = 7;
+    static final long DEPOSITED_TOTAL = 1_000_000;
+
+    private RegistryFixture() {}
+
+    static RegistryGenesis createGenesis(String exchangeId, boolean isFaucetEnabled) {
+        return new RegistryGenesis(
+                exchangeId,
+                ADMINISTRATOR_KEY.getVerifyingKey(),
+                describeCluster(1),
+                Digest.computeSha256(new byte[1]),
+                isFaucetEnabled);
+    }
+
+    static SigningKey createKey(int generation, int memberId) {
+        return SigningKey.generateKey(new SplittableRandom(generation * 100L + memberId));
+    }
+
+    static ClusterDescription describeCluster(int generation) {
+        return new ClusterDescription(
+                generation,
+                IntStream.range(0, generation == 2 ? 5 : 3)
+                        .mapToObj(id -> new ClusterMember(
+                                id, createKey(generation, id).getVerifyingKey(), "127.0.0.1", 1, 2, 3, 4, 5))
+                        .toList());
+    }
+
+    /** Makes deposit 1, of {@link #DEPOSITED_TOTAL}, which the checkpoints of this fixture cover. */
+    static void fundVault(Registry registry) {
+        registry.fundAccounts(
+                FundingRequest.createFaucetRequest(1, List.of(new Grant(ACCOUNT_ID, 0, DEPOSITED_TOTAL))));
+    }
+
+    static Checkpoint createCheckpoint(
+            String exchangeId, int generation, long epoch, long depositedTotal, List<WithdrawalLeaf> leaves) {
+        return new Checkpoint(
+                exchangeId,
+                generation,
+                epoch,
+                epoch * 10,
+                generation,
+                Digest.ZERO,
+                Digest.ZERO,
+                new WithdrawalTree(leaves).getRoot(),
+                1,
+                depositedTotal);
+    }
+
+    static List<MemberSignature> signStatement(Signable statement, int generation, int... memberIds) {
+        return IntStream.of(memberIds)
+                .mapToObj(id -> MemberSignature.signStatement(id, createKey(generation, id), statement))
+                .toList();
+    }
+
+    static CheckpointSubmission createSubmission(int generation, long epoch, WithdrawalLeaf... leaves) {
+        Checkpoint checkpoint = createCheckpoint(EXCHANGE_ID, generation, epoch, DEPOSITED_TOTAL, List.of(leaves));
+        return new CheckpointSubmission(
+                new CheckpointCertificate(checkpoint, signStatement(checkpoint, generation, 0, 1, 2)), List.of(leaves));
+    }
+
+    /** Registers a checkpoint in which {@link #ACCOUNT_ID} has withdrawn {@code withdrawnTotal}, and returns its proof. */
+    static WithdrawalProof registerWithdrawal(Registry registry, int generation, long epoch, long withdrawnTotal) {
+        registry.postCheckpoint(createSubmission(
+                generation,
+                epoch,
+                new WithdrawalLeaf(3, 5),
+                new WithdrawalLeaf(ACCOUNT_ID, withdrawnTotal),
+                new WithdrawalLeaf(9, 5)));
+        return registry.findWithdrawalProof(ACCOUNT_ID).orElseThrow();
+    }
+
+    static SignedAnnouncement createAnnouncement(long id, int generation, long handoffEpoch) {
+        return SignedAnnouncement.signAnnouncement(
+                new Announcement(EXCHANGE_ID, id, describeCluster(generation), generation, handoffEpoch),
+                ADMINISTRATOR_KEY);
+    }
+
+    static AbortCertificate createAbort(long announcementId, int generation, int... memberIds) {
+        var abort = new Abort(EXCHANGE_ID, generation, announcementId);
+        return new AbortCertificate(abort, signStatement(abort, generation, memberIds));
+    }
+
+    static void assertRefused(RefusalCode expectedCode, Runnable request) {
+        assertThatThrownBy(request::run)
+                .isInstanceOfSatisfying(
+                        RegistryRefusalException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+    }
+}
