@@ -1,0 +1,104 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether requests enter the log. Commands that reduce risk are the last to be refused. */
+final class AdmissionControl {
+    /** The retry time of a refusal whose end the gateway cannot predict. */
+    static final int DEFAULT_RETRY_AFTER_MS = 100;
+
+    /** A command costs one token, and one more for each multiple of this length. */
+    private static final int BYTES_PER_TOKEN = 128;
+
+    /** Selects the budget of a command and the load up to which it is admitted. */
+    enum CommandClass {
+        NORMAL,
+        RISK_REDUCING,
+        /** A price report or an administration command from a key with that scope. It has no rate limit. */
+        PRIVILEGED
+    }
+
+    private final InputQueue queue;
+    private final InputSender sender;
+    private final ClusterLinks cluster;
+    private final long holdTimeoutNs;
+    private final long maxQueueDelayNs;
+
+    AdmissionControl(GatewaySettings settings, InputQueue queue, InputSender sender, ClusterLinks cluster) {
+        this.queue = queue;
+        this.sender = sender;
+        this.cluster = cluster;
+        holdTimeoutNs = MILLISECONDS.toNanos(settings.holdTimeoutMs());
+        maxQueueDelayNs = MILLISECONDS.toNanos(settings.maxQueueDelayMs());
+    }
+
+    /** Classifies an untrusted command of at least a header's length. The engine validates it in full. */
+    static CommandClass classifyCommand(ClientConnection client, DirectBuffer buffer, int offset, int length) {
+        return switch (Messages.getTemplateId(buffer, offset)) {
+            case CancelOrderDecoder.TEMPLATE_ID, MassCancelDecoder.TEMPLATE_ID, SetDeadManSwitchDecoder.TEMPLATE_ID ->
+                CommandClass.RISK_REDUCING;
+            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID -> {
+                int flagsOffset = Messages.HEADER_BYTES + PlaceOrderDecoder.flagsEncodingOffset();
+                yield length > flagsOffset && OrderFlagsDecoder.reduceOnly(buffer.getByte(offset + flagsOffset))
+                        ? CommandClass.RISK_REDUCING
+                        : CommandClass.NORMAL;
+            }
+            case ReportPricesDecoder.TEMPLATE_ID ->
+                ScopesDecoder.oracle(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
+            case AdministerDecoder.TEMPLATE_ID ->
+                ScopesDecoder.admin(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
+            default -> CommandClass.NORMAL;
+        };
+    }
+
+    static int getTokenCount(int commandLength) {
+        return 1 + commandLength / BYTES_PER_TOKEN;
+    }
+
+    /** Returns whether the absence of a leader has outlasted any failover or handoff. */
+    boolean isMajorityLost() {
+        return cluster.getLeaderSilenceNs() >= holdTimeoutNs;
+    }
+
+    /** Returns whether something that arrived at {@code receiveTimeNs} may no longer wait for a leader. */
+    boolean isHoldExpired(long receiveTimeNs, long nowNs) {
+        return isMajorityLost() || (nowNs - receiveTimeNs >= holdTimeoutNs && cluster.findLeader() == null);
+    }
+
+    /** Returns why the cluster cannot take commands of this class now, or null if it can. */
+    @Nullable
+    RefusalReason findRefusalReason(CommandClass commandClass, long nowNs) {
+        if (isMajorityLost()) {
+            return RefusalReason.NO_MAJORITY;
+        }
+        boolean isNormal = commandClass == CommandClass.NORMAL;
+        if (!queue.hasRoom() || (isNormal && queue.isHalfFull())) {
+            return RefusalReason.OVERLOADED;
+        }
+        OperatorLink leader = cluster.findLeader();
+        if (leader == null) {
+            return null;
+        }
+        if (leader.getAdmission() == Admission.NONE || (isNormal && leader.getAdmission() != Admission.ALL)) {
+            return leader.isDiskFull() ? RefusalReason.DISK_FULL : RefusalReason.OVERLOADED;
+        }
+        return isNormal && sender.getQueueDelayNs(nowNs) > maxQueueDelayNs ? RefusalReason.OVERLOADED : null;
+    }
+}

@@ -1,0 +1,108 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import com.lucerna.exchange.gateway.feed.FeedSink;
+import com.lucerna.exchange.gateway.feed.Subscription;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.transport.Link;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one client connection. Each group of fields is written by the class that its comment names. */
+final class ClientConnection implements FeedSink {
+    enum State {
+        AWAITING_LOGIN,
+        LOGGING_IN,
+        ACTIVE,
+        /** The client has logged out, and still awaits results. */
+        LOGGING_OUT,
+        CLOSED
+    }
+
+    final Link link;
+    final long openTimeNs;
+    private final ClientOutput output;
+    State state = State.AWAITING_LOGIN;
+    long lastReceiveNs;
+
+    // ClientTable
+    int tableIndex;
+    boolean isToldToMove;
+
+    // ClientOutput
+    long lastSendNs;
+    long flushDeadlineNs;
+    boolean hasUnflushedOutput;
+    boolean isInUrgentQueue;
+    boolean isInDeferredQueue;
+
+    // SessionService
+    byte @Nullable [] challenge;
+    int sessionId;
+    int connectionId;
+    int accountId;
+    byte scopes;
+
+    @Nullable
+    AccountBudget budget;
+
+    /** The session's last executed number at login. Requests up to it are resends, and cannot be refused. */
+    long loginSequence;
+
+    // RequestIntake and OutcomeTracker
+    long lastReceivedSequence;
+    long lastForwardedSequence;
+
+    /** The first and last of this connection's unanswered entries in the {@link InputQueue}. */
+    long headEntry = InputQueue.NO_ENTRY;
+
+    long tailEntry = InputQueue.NO_ENTRY;
+    long nextResultSequence;
+    long headLastSequence;
+    int outOfOrderCount;
+
+    // ReadService
+    int pendingReadCount;
+
+    // SubscriptionService
+    @Nullable
+    Int2ObjectHashMap<Subscription> subscriptions;
+
+    ClientConnection(Link link, ClientOutput output, long nowNs) {
+        this.link = link;
+        this.output = output;
+        openTimeNs = nowNs;
+        lastReceiveNs = nowNs;
+        lastSendNs = nowNs;
+    }
+
+    boolean isLoggedIn() {
+        return state == State.ACTIVE || state == State.LOGGING_OUT;
+    }
+
+    boolean hasUnansweredRequests() {
+        return headEntry != InputQueue.NO_ENTRY;
+    }
+
+    AccountBudget getBudget() {
+        return requireNonNull(budget);
+    }
+
+    @Override
+    public void sendEvent(DirectBuffer buffer, int offset, int length) {
+        output.sendEvent(this, buffer, offset, length);
+    }
+
+    @Override
+    public void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence) {
+        output.sendSubscriptionReply(this, feed, feed == FeedKind.ACCOUNT ? 0 : key, status, nextSequence);
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return link.getQueuedBytes();
+    }
+}

@@ -1,0 +1,188 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
+import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open connections of a shard, and their timers. A cursor visits a few connections on each tick, so no duty cycle
+ * scans them all.
+ */
+final class ClientTable {
+    private static final long SWEEP_PERIOD_NS = MILLISECONDS.toNanos(500);
+    private static final long HEARTBEAT_INTERVAL_NS = SECONDS.toNanos(5);
+    private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(15);
+
+    /** Spreads the logins that a drain causes at the other gateways. */
+    private static final long DRAIN_NOTICE_SPACING_NS = MICROSECONDS.toNanos(1_000);
+
+    /** The queue limit of each client while all queues together exceed theirs. */
+    private static final long PRESSURE_QUEUE_LIMIT_BYTES = 64 << 10;
+
+    /** Closes a connection with an explanation. */
+    interface Closer {
+        void close(ClientConnection client, CloseReason reason, String message);
+    }
+
+    private final GatewaySettings settings;
+    private final ClientOutput output;
+    private final ClusterLinks cluster;
+    private final ShardMetrics metrics;
+    private final Closer closer;
+    private final List<ClientConnection> clients = new ArrayList<>();
+    private final Int2ObjectHashMap<ClientConnection> clientsBySessionId = new Int2ObjectHashMap<>();
+    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+
+    /** The sweep runs downward, so a removal never moves an unvisited connection behind it. */
+    private int unvisitedCount;
+
+    private long sweepStartNs;
+    private int sweepSize;
+    private long sweptQueueBytes;
+    private long queueLimitBytes;
+    private boolean isDraining;
+    private long lastDrainNoticeNs;
+    private int drainNoticeCredit;
+
+    ClientTable(
+            GatewaySettings settings, ClientOutput output, ClusterLinks cluster, ShardMetrics metrics, Closer closer) {
+        this.settings = settings;
+        this.output = output;
+        this.cluster = cluster;
+        this.metrics = metrics;
+        this.closer = closer;
+        queueLimitBytes = settings.maxClientQueueBytes();
+    }
+
+    int getConnectionCount() {
+        return clients.size();
+    }
+
+    int getSessionCount() {
+        return clientsBySessionId.size();
+    }
+
+    void add(ClientConnection client) {
+        client.tableIndex = clients.size();
+        clients.add(client);
+    }
+
+    void remove(ClientConnection client) {
+        ClientConnection last = clients.removeLast();
+        if (last.tableIndex != client.tableIndex) {
+            last.tableIndex = client.tableIndex;
+            clients.set(last.tableIndex, last);
+        }
+        if (client.isLoggedIn()) {
+            clientsBySessionId.remove(client.sessionId);
+        }
+    }
+
+    void addSession(ClientConnection client) {
+        clientsBySessionId.put(client.sessionId, client);
+    }
+
+    @Nullable
+    ClientConnection findSession(int sessionId) {
+        return clientsBySessionId.get(sessionId);
+    }
+
+    @Nullable
+    ClientConnection findConnection(int sessionId, int connectionId) {
+        ClientConnection client = clientsBySessionId.get(sessionId);
+        return client != null && client.connectionId == connectionId ? client : null;
+    }
+
+    void close(ClientConnection client, CloseReason reason, String message) {
+        closer.close(client, reason, message);
+    }
+
+    void closeAll(CloseReason reason, String message) {
+        while (!clients.isEmpty()) {
+            close(clients.getLast(), reason, message);
+        }
+    }
+
+    /** Disconnects the client if it has left too much output unread, and returns its queued bytes otherwise. */
+    long checkQueue(ClientConnection client) {
+        long queuedBytes = client.getQueuedBytes();
+        if (queuedBytes <= queueLimitBytes) {
+            return queuedBytes;
+        }
+        close(client, CloseReason.SLOW_READER, "queuedBytes=" + queuedBytes + " exceeds " + queueLimitBytes);
+        return 0;
+    }
+
+    void startDrain(long nowNs) {
+        isDraining = true;
+        lastDrainNoticeNs = nowNs;
+    }
+
+    boolean isDraining() {
+        return isDraining;
+    }
+
+    /** Returns whether every client has had its time to move. */
+    boolean isDrainTimedOut(long nowNs) {
+        return nowNs - lastDrainNoticeNs > SWEEP_PERIOD_NS + MILLISECONDS.toNanos(settings.drainTimeoutMs());
+    }
+
+    void pollTimers(long nowNs) {
+        if (unvisitedCount == 0 && (sweepSize == 0 || nowNs - sweepStartNs >= SWEEP_PERIOD_NS)) {
+            startSweep(nowNs);
+        }
+        long remainingNs = Math.max(0, SWEEP_PERIOD_NS - (nowNs - sweepStartNs));
+        long targetCount = sweepSize * remainingNs / SWEEP_PERIOD_NS;
+        if (isDraining) {
+            drainNoticeCredit = (int) Math.min(sweepSize, (nowNs - lastDrainNoticeNs) / DRAIN_NOTICE_SPACING_NS);
+        }
+        while (unvisitedCount > targetCount) {
+            if (--unvisitedCount < clients.size()) {
+                visit(clients.get(unvisitedCount), nowNs);
+            }
+        }
+    }
+
+    private void startSweep(long nowNs) {
+        metrics.clientQueueBytes.setValue(sweptQueueBytes);
+        queueLimitBytes = sweptQueueBytes > settings.maxTotalClientQueueBytes()
+                ? PRESSURE_QUEUE_LIMIT_BYTES
+                : settings.maxClientQueueBytes();
+        sweptQueueBytes = 0;
+        sweepStartNs = nowNs;
+        sweepSize = clients.size();
+        unvisitedCount = sweepSize;
+    }
+
+    private void visit(ClientConnection client, long nowNs) {
+        if (client.state == ClientConnection.State.AWAITING_LOGIN) {
+            if (nowNs - client.openTimeNs > MILLISECONDS.toNanos(settings.loginTimeoutMs())) {
+                close(client, CloseReason.IDLE_TIMEOUT, "no Login within timeoutMs=" + settings.loginTimeoutMs());
+            }
+            return;
+        }
+        if (nowNs - client.lastReceiveNs > IDLE_TIMEOUT_NS) {
+            close(client, CloseReason.IDLE_TIMEOUT, "no frame for timeoutMs=" + NANOSECONDS.toMillis(IDLE_TIMEOUT_NS));
+            return;
+        }
+        if (drainNoticeCredit > 0 && !client.isToldToMove && client.isLoggedIn()) {
+            drainNoticeCredit--;
+            lastDrainNoticeNs = nowNs;
+            client.isToldToMove = true;
+            output.send(client, output.begin(new DrainingEncoder()));
+        } else if (nowNs - client.lastSendNs >= HEARTBEAT_INTERVAL_NS) {
+            output.sendDeferred(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
+        }
+        sweptQueueBytes += checkQueue(client);
+    }
+}

@@ -1,0 +1,101 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.config.ConfigChecks.checkRange;
+
+import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
+import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.Network;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Assembles the shards of one gateway and holds what they share. It starts no thread and opens no file, so a simulator
+ * runs the same shards as a server.
+ */
+public final class Gateway {
+    private final int gatewayIndex;
+    private final InetSocketAddress clientAddress;
+    private final byte[] masterSecret;
+    private final GatewaySettings settings;
+    private final ClusterDirectory directory;
+    private final WatermarkStore watermarkStore;
+    private final Metrics metrics;
+    private final Map<Integer, AccountBudget> budgetsByAccountId = new ConcurrentHashMap<>();
+
+    /**
+     * Creates a gateway without shards.
+     *
+     * @param clientAddress where every shard listens
+     * @param masterSecret the secret that API keys derive from
+     */
+    public Gateway(
+            int gatewayIndex,
+            InetSocketAddress clientAddress,
+            byte[] masterSecret,
+            GatewaySettings settings,
+            ClusterDirectory directory,
+            WatermarkStore watermarkStore,
+            Metrics metrics) {
+        this.gatewayIndex = gatewayIndex;
+        this.clientAddress = clientAddress;
+        this.masterSecret = masterSecret.clone();
+        this.settings = settings;
+        this.directory = directory;
+        this.watermarkStore = watermarkStore;
+        this.metrics = metrics;
+    }
+
+    /**
+     * Creates a shard, which listens at once and polls {@code network} in its duty cycle.
+     *
+     * @param random the source of login challenges, which must be unpredictable in production
+     */
+    public GatewayShard createShard(int shardIndex, Network network, NanoClock clock, RandomGenerator random) {
+        checkRange("shardIndex", shardIndex, 0, Limits.MAX_SHARDS_PER_GATEWAY - 1);
+        return new GatewayShard(this, shardIndex, network, clock, random);
+    }
+
+    int getIndex() {
+        return gatewayIndex;
+    }
+
+    InetSocketAddress getClientAddress() {
+        return clientAddress;
+    }
+
+    GatewaySettings getSettings() {
+        return settings;
+    }
+
+    ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    WatermarkStore getWatermarkStore() {
+        return watermarkStore;
+    }
+
+    Metrics getMetrics() {
+        return metrics;
+    }
+
+    ApiKey deriveKey(int keyId) {
+        return ApiKey.derive(masterSecret, keyId);
+    }
+
+    /** Returns the account's budget, which all its sessions on this gateway share and a reconnect does not refill. */
+    AccountBudget getBudget(int accountId, int requestsPerSecond, long nowNs) {
+        AccountBudget budget = budgetsByAccountId.computeIfAbsent(accountId, _ -> AccountBudget.createFull(nowNs));
+        long rate = requestsPerSecond > 0 ? requestsPerSecond : settings.defaultRequestsPerSecond();
+        budget.orders().setRate(rate);
+        budget.cancels().setRate(rate * settings.cancelBudgetFactor());
+        budget.reads().setRate(Math.max(rate, settings.defaultRequestsPerSecond()));
+        return budget;
+    }
+}

@@ -1,0 +1,19 @@
+package com.lucerna.exchange.gateway;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.telemetry.Metrics;
+
+/**
+ * A service that runs inside each gateway process, such as another client protocol built on the SDK. Implementations
+ * are listed in {@code META-INF/services/com.lucerna.exchange.gateway.GatewayExtension}.
+ */
+public interface GatewayExtension {
+    /**
+     * Starts the service and returns without waiting for a leader. The gateway's client port is already bound. An
+     * exception stops the process.
+     */
+    void start(Deployment deployment, int gatewayIndex, Metrics metrics);
+
+    /** Stops the service. It is called before the gateway drains, so the service's own sessions can still log out. */
+    void stop();
+}

@@ -1,0 +1,175 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.InputsEncoder;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
+import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import java.nio.ByteOrder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Sends the input queue to the leader, and sends it again from its head whenever inputs may have been lost.
+ *
+ * <p>A barrier is a linearizable query: its reply follows the outputs of every input sent before it. It confirms the
+ * inputs that have no output, reveals lost ones without any resend on a timer, and shows whether a new leader has all
+ * that this gateway released.
+ */
+final class InputSender {
+    private static final int MAX_LIST_BYTES = 64 << 10;
+    private static final long MAX_LINK_QUEUE_BYTES = 4 << 20;
+    private static final long STALL_THRESHOLD_NS = MILLISECONDS.toNanos(100);
+    private static final long BARRIER_TIMEOUT_NS = SECONDS.toNanos(1);
+    private static final long NO_BARRIER = 0;
+    private static final int LIST_OFFSET =
+            Messages.HEADER_BYTES + InputsEncoder.BLOCK_LENGTH + InputsEncoder.inputsHeaderLength();
+
+    private final InputQueue queue;
+    private final ClusterLinks cluster;
+    private final ShardMetrics metrics;
+    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[LIST_OFFSET + MAX_LIST_BYTES]);
+    private final InputsEncoder inputsEncoder = new InputsEncoder();
+    private final int firstInputOffset;
+
+    private long sendPosition;
+    private long neverSentPosition;
+    private long lastResendNs;
+    private boolean isBarrierDue;
+    private long barrierId = NO_BARRIER;
+    private long barrierCount;
+    private long lastBarrierNs;
+    private long barrierQueuePosition;
+    private long barrierReleasedPosition;
+
+    InputSender(int shardId, InputQueue queue, ClusterLinks cluster, ShardMetrics metrics, long nowNs) {
+        this.queue = queue;
+        this.cluster = cluster;
+        this.metrics = metrics;
+        lastResendNs = nowNs;
+        lastBarrierNs = nowNs;
+        var source = new MessageListWriter();
+        source.end(source.begin(new SourceInputEncoder()).shardId(shardId));
+        frame.putBytes(LIST_OFFSET, source.getBuffer(), 0, source.getLength());
+        firstInputOffset = LIST_OFFSET + source.getLength();
+        // Ends the sessions of this shard's previous process. A resend of it must not overtake a new login.
+        queue.commit(queue.begin(new ShardLostInputEncoder()).shardId(shardId), InputQueue.FENCE, 0, nowNs);
+    }
+
+    /** Barrier ids are negative. */
+    static boolean ownsQuery(long queryId) {
+        return queryId < 0;
+    }
+
+    /** Returns the position from which no entry has ever left this shard. */
+    long getNeverSentPosition() {
+        return Math.max(neverSentPosition, queue.getHeadPosition());
+    }
+
+    boolean isFenced() {
+        return !queue.isEmpty() && queue.getState(queue.getHeadPosition()) == InputQueue.FENCE;
+    }
+
+    /** Returns how long the present leader has had to answer the oldest input. */
+    long getQueueDelayNs(long nowNs) {
+        return queue.isEmpty()
+                ? 0
+                : Math.min(nowNs - queue.getReceiveTimeNs(queue.getHeadPosition()), nowNs - lastResendNs);
+    }
+
+    void resendAll(long nowNs) {
+        sendPosition = queue.getHeadPosition();
+        lastResendNs = nowNs;
+        barrierId = NO_BARRIER;
+        isBarrierDue = true;
+        metrics.resends.increment();
+    }
+
+    /** Sends all waiting entries with one flush, and returns the number of frames. */
+    int poll(long nowNs) {
+        queue.releaseDoneEntries();
+        OperatorLink leader = cluster.findLeader();
+        if (leader == null) {
+            return 0;
+        }
+        sendPosition = Math.max(sendPosition, queue.getHeadPosition());
+        long endPosition = isFenced() ? queue.getNextPosition(queue.getHeadPosition()) : queue.getTailPosition();
+        int frameCount = 0;
+        while (sendPosition < endPosition && leader.getQueuedBytes() < MAX_LINK_QUEUE_BYTES) {
+            sendFrame(leader, endPosition);
+            frameCount++;
+        }
+        neverSentPosition = Math.max(neverSentPosition, sendPosition);
+        if (isBarrierDue) {
+            isBarrierDue = false;
+            barrierId = - ++barrierCount;
+            lastBarrierNs = nowNs;
+            barrierQueuePosition = sendPosition;
+            barrierReleasedPosition = cluster.getReleasedPosition();
+            leader.sendQuery(barrierId, 0, ReadService.POSITION_QUERY);
+        }
+        leader.flush();
+        return frameCount;
+    }
+
+    private void sendFrame(OperatorLink leader, long endPosition) {
+        int frameLength = firstInputOffset;
+        while (sendPosition < endPosition) {
+            if (queue.getState(sendPosition) != InputQueue.DONE) {
+                int messageLength = queue.getMessageLength(sendPosition);
+                int messageOffset = frameLength + MessageList.LENGTH_BYTES;
+                if (messageOffset + messageLength > frame.capacity()) {
+                    break;
+                }
+                frame.putShort(frameLength, (short) messageLength, ByteOrder.LITTLE_ENDIAN);
+                frame.putBytes(messageOffset, queue.getBuffer(), queue.getMessageOffset(sendPosition), messageLength);
+                frameLength = messageOffset + messageLength;
+            }
+            sendPosition = queue.getNextPosition(sendPosition);
+        }
+        if (frameLength > firstInputOffset) {
+            MessageWriter.beginMessage(inputsEncoder, frame, 0)
+                    .generation(cluster.getGeneration())
+                    .term(cluster.getTerm());
+            frame.putInt(inputsEncoder.limit(), frameLength - LIST_OFFSET, ByteOrder.LITTLE_ENDIAN);
+            leader.send(frame, frameLength);
+        }
+    }
+
+    void pollTimers(long nowNs) {
+        long barrierAgeNs = nowNs - lastBarrierNs;
+        if (barrierId != NO_BARRIER) {
+            isBarrierDue |= barrierAgeNs > BARRIER_TIMEOUT_NS;
+        } else if (queue.getHeadPosition() < sendPosition) {
+            isBarrierDue |= queue.getState(queue.getHeadPosition()) >= InputQueue.AWAITING_BARRIER
+                    || (getQueueDelayNs(nowNs) > STALL_THRESHOLD_NS && barrierAgeNs > STALL_THRESHOLD_NS);
+        }
+    }
+
+    void onBarrierReply(long queryId, long position, boolean isAnswered, long nowNs) {
+        if (queryId != barrierId) {
+            return;
+        }
+        barrierId = NO_BARRIER;
+        if (!isAnswered) {
+            return;
+        }
+        cluster.checkReadPosition(position, barrierReleasedPosition);
+        for (long entry = queue.getHeadPosition(); entry < barrierQueuePosition; entry = queue.getNextPosition(entry)) {
+            short state = queue.getState(entry);
+            if (state == InputQueue.AWAITING_RESULTS || state == InputQueue.AWAITING_LOGIN) {
+                resendAll(nowNs);
+                return;
+            }
+        }
+        for (long entry = queue.getHeadPosition(); entry < barrierQueuePosition; entry = queue.getNextPosition(entry)) {
+            queue.setState(entry, InputQueue.DONE);
+        }
+    }
+}

@@ -1,0 +1,246 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.gateway.feed.Feeds;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Linearizable reads. The leader answers small ones. For depth and book pages it only supplies its position, and a
+ * follower that has reached that position does the work.
+ */
+final class ReadService {
+    /** A cheap query, sent for the position in its reply. */
+    static final byte[] POSITION_QUERY = encodePositionQuery();
+
+    private static final int MAX_QUERY_BYTES = 256;
+    private static final int MAX_READS_PER_CONNECTION = 1_024;
+    private static final int MAX_READS_PER_SHARD = 32_768;
+    private static final long READ_TIMEOUT_NS = SECONDS.toNanos(5);
+    private static final long AWAITING_LEADER = -1;
+
+    private static final class PendingRead {
+        final ClientConnection client;
+        final long readId;
+        final long queryId;
+        final byte[] query;
+        final boolean isForFollower;
+        final long receiveTimeNs;
+        final long releasedPosition;
+        long minPosition = AWAITING_LEADER;
+        boolean isRetryScheduled;
+
+        PendingRead(
+                ClientConnection client,
+                long readId,
+                long queryId,
+                byte[] query,
+                long receiveTimeNs,
+                long releasedPosition) {
+            this.client = client;
+            this.readId = readId;
+            this.queryId = queryId;
+            this.query = query;
+            this.receiveTimeNs = receiveTimeNs;
+            this.releasedPosition = releasedPosition;
+            int templateId = Messages.getTemplateId(new UnsafeBuffer(query), 0);
+            isForFollower = templateId == DepthQueryDecoder.TEMPLATE_ID || templateId == BookQueryDecoder.TEMPLATE_ID;
+        }
+    }
+
+    private final ShardParts parts;
+    private final Feeds feeds;
+    private final LinkedHashMap<Long, PendingRead> readsByQueryId = new LinkedHashMap<>();
+    private final ArrayDeque<PendingRead> retryQueue = new ArrayDeque<>();
+    private final ReadReplyEncoder replyEncoder = new ReadReplyEncoder();
+    private final ReadRefusedEncoder refusedEncoder = new ReadRefusedEncoder();
+    private long queryCount;
+
+    ReadService(ShardParts parts, Feeds feeds) {
+        this.parts = parts;
+        this.feeds = feeds;
+    }
+
+    private static byte[] encodePositionQuery() {
+        byte[] query = new byte[Messages.HEADER_BYTES + ExchangeQueryEncoder.BLOCK_LENGTH];
+        MessageWriter.beginMessage(new ExchangeQueryEncoder(), new UnsafeBuffer(query), 0);
+        return query;
+    }
+
+    void onRead(ClientConnection client, ReadDecoder read) {
+        DirectBuffer buffer = read.buffer();
+        int offset = read.limit() + ReadDecoder.queryHeaderLength();
+        int length = read.queryLength();
+        if (length > MAX_QUERY_BYTES || MessageShapes.QUERIES.findDefect(buffer, offset, length) != null) {
+            sendError(client, read.readId(), ResultCode.MALFORMED);
+        } else if (isPrivate(Messages.getTemplateId(buffer, offset)) && !ScopesDecoder.read(client.scopes)) {
+            sendError(client, read.readId(), ResultCode.NOT_PERMITTED);
+        } else if (parts.admission().isMajorityLost()) {
+            sendRefusal(client, read.readId(), RefusalReason.NO_MAJORITY);
+        } else if (client.pendingReadCount >= MAX_READS_PER_CONNECTION
+                || readsByQueryId.size() >= MAX_READS_PER_SHARD) {
+            sendRefusal(client, read.readId(), RefusalReason.OVERLOADED);
+        } else if (client.getBudget().reads().tryAcquire(1, parts.getTimeNs()) > 0) {
+            sendRefusal(client, read.readId(), RefusalReason.RATE_LIMITED);
+        } else {
+            byte[] query = new byte[length];
+            buffer.getBytes(offset, query);
+            var pending = new PendingRead(
+                    client,
+                    read.readId(),
+                    ++queryCount,
+                    query,
+                    parts.getTimeNs(),
+                    parts.cluster().getReleasedPosition());
+            readsByQueryId.put(pending.queryId, pending);
+            client.pendingReadCount++;
+            sendQuery(pending);
+        }
+    }
+
+    private static boolean isPrivate(int templateId) {
+        return templateId == AccountQueryDecoder.TEMPLATE_ID
+                || templateId == OrdersQueryDecoder.TEMPLATE_ID
+                || templateId == OrderQueryDecoder.TEMPLATE_ID;
+    }
+
+    private void sendQuery(PendingRead pending) {
+        if (pending.minPosition != AWAITING_LEADER) {
+            feeds.sendQuery(pending.queryId, pending.query);
+            return;
+        }
+        OperatorLink leader = parts.cluster().findLeader();
+        if (leader == null) {
+            scheduleRetry(pending);
+        } else {
+            leader.sendQuery(
+                    pending.queryId, pending.client.accountId, pending.isForFollower ? POSITION_QUERY : pending.query);
+        }
+    }
+
+    private void scheduleRetry(PendingRead pending) {
+        if (!pending.isRetryScheduled) {
+            pending.isRetryScheduled = true;
+            retryQueue.add(pending);
+        }
+    }
+
+    /** Schedules a repeat of the reads that await the leader, or of those that await a follower. */
+    void resendQueries(boolean isToLeader) {
+        for (PendingRead pending : readsByQueryId.values()) {
+            if ((pending.minPosition == AWAITING_LEADER) == isToLeader) {
+                scheduleRetry(pending);
+            }
+        }
+    }
+
+    void onLeaderReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
+        PendingRead pending = readsByQueryId.get(queryId);
+        if (pending == null || pending.minPosition != AWAITING_LEADER) {
+            return;
+        }
+        if (length == 0) {
+            scheduleRetry(pending);
+            return;
+        }
+        parts.cluster().checkReadPosition(position, pending.releasedPosition);
+        if (pending.isForFollower) {
+            pending.minPosition = position;
+            sendQuery(pending);
+        } else {
+            completeRead(pending, position, buffer, offset, length);
+        }
+    }
+
+    void onFollowerReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
+        PendingRead pending = readsByQueryId.get(queryId);
+        if (pending == null) {
+            return;
+        }
+        if (length == 0 || position < pending.minPosition) {
+            scheduleRetry(pending);
+        } else {
+            completeRead(pending, position, buffer, offset, length);
+        }
+    }
+
+    private void completeRead(PendingRead pending, long position, DirectBuffer buffer, int offset, int length) {
+        removeRead(pending);
+        parts.metrics().reads.increment();
+        sendReply(pending.client, pending.readId, position, buffer, offset, length);
+    }
+
+    private void removeRead(PendingRead pending) {
+        readsByQueryId.remove(pending.queryId);
+        pending.client.pendingReadCount--;
+    }
+
+    void pollTimers(long nowNs) {
+        while (!readsByQueryId.isEmpty()) {
+            PendingRead oldest = readsByQueryId.firstEntry().getValue();
+            boolean isHoldExpired = parts.admission().isHoldExpired(oldest.receiveTimeNs, nowNs);
+            if (!isHoldExpired && nowNs - oldest.receiveTimeNs < READ_TIMEOUT_NS) {
+                break;
+            }
+            removeRead(oldest);
+            sendRefusal(
+                    oldest.client, oldest.readId, isHoldExpired ? RefusalReason.NO_MAJORITY : RefusalReason.OVERLOADED);
+        }
+        if (parts.cluster().findLeader() == null) {
+            return;
+        }
+        for (int count = retryQueue.size(); count > 0; count--) {
+            PendingRead pending = retryQueue.removeFirst();
+            pending.isRetryScheduled = false;
+            if (readsByQueryId.containsKey(pending.queryId)) {
+                sendQuery(pending);
+            }
+        }
+    }
+
+    private void sendReply(
+            ClientConnection client, long readId, long position, DirectBuffer buffer, int offset, int length) {
+        parts.output()
+                .send(
+                        client,
+                        parts.output()
+                                .begin(replyEncoder)
+                                .readId(readId)
+                                .position(position)
+                                .putReply(buffer, offset, length));
+    }
+
+    private void sendError(ClientConnection client, long readId, ResultCode code) {
+        var writer = new MessageWriter();
+        int length = MessageWriter.getMessageLength(
+                writer.begin(new QueryErrorEncoder()).code(code));
+        sendReply(client, readId, 0, writer.getBuffer(), 0, length);
+    }
+
+    private void sendRefusal(ClientConnection client, long readId, RefusalReason reason) {
+        parts.metrics().refusedReads.increment();
+        parts.output()
+                .send(
+                        client,
+                        parts.output().begin(refusedEncoder).readId(readId).reason(reason));
+    }
+}

@@ -1,0 +1,211 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HelloEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.ScopesEncoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Authenticates connections, and logs the start and end of each. */
+final class SessionService {
+    /** A login in the input queue. It outlives its connection, because its session must then be disconnected. */
+    private record PendingLogin(ClientConnection client, long entry) {}
+
+    private final Gateway gateway;
+    private final ShardParts parts;
+    private final RandomGenerator random;
+    private final Consumer<ClientConnection> releaseConnection;
+    private final Map<Long, PendingLogin> loginsById = new HashMap<>();
+    private final ArrayDeque<Long> loginIdsByAge = new ArrayDeque<>();
+    private final LoginInputEncoder loginEncoder = new LoginInputEncoder();
+    private final LoginReplyEncoder replyEncoder = new LoginReplyEncoder();
+    private final DisconnectInputEncoder disconnectEncoder = new DisconnectInputEncoder();
+    private final HelloEncoder helloEncoder = new HelloEncoder();
+    private long nextLoginId;
+
+    SessionService(
+            Gateway gateway, ShardParts parts, RandomGenerator random, Consumer<ClientConnection> releaseConnection) {
+        this.gateway = gateway;
+        this.parts = parts;
+        this.random = random;
+        this.releaseConnection = releaseConnection;
+        nextLoginId = random.nextLong();
+    }
+
+    void sendHello(ClientConnection client) {
+        byte[] challenge = new byte[HelloEncoder.challengeLength()];
+        random.nextBytes(challenge);
+        client.challenge = challenge;
+        parts.output()
+                .send(
+                        client,
+                        parts.output()
+                                .begin(helloEncoder)
+                                .gatewayIndex(gateway.getIndex())
+                                .putChallenge(challenge, 0, challenge.length));
+    }
+
+    void onLogin(ClientConnection client, LoginDecoder login) {
+        ProtocolException.checkField("cancelOnDisconnect", login.cancelOnDisconnectRaw(), 0, 1);
+        ProtocolException.checkField("connectionNumber", login.connectionNumber(), 1, Long.MAX_VALUE);
+        if (!isProofValid(client, login)) {
+            rejectLogin(client, LoginStatus.BAD_PROOF, 0);
+            return;
+        }
+        InputQueue queue = parts.queue();
+        if (parts.admission().isMajorityLost()
+                || parts.clients().isDraining()
+                || !queue.hasRoom()
+                || parts.clients().getSessionCount() + loginsById.size()
+                        >= gateway.getSettings().maxConnections()) {
+            rejectLogin(client, LoginStatus.UNAVAILABLE, 0);
+            return;
+        }
+        long loginId = nextLoginId++;
+        queue.begin(loginEncoder)
+                .keyId(login.keyId())
+                .slot(login.slot())
+                .cancelOnDisconnect(login.cancelOnDisconnect())
+                .connectionNumber(login.connectionNumber())
+                .loginId(loginId);
+        long entry = queue.commit(loginEncoder, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
+        loginsById.put(loginId, new PendingLogin(client, entry));
+        loginIdsByAge.add(loginId);
+        client.state = ClientConnection.State.LOGGING_IN;
+        client.challenge = null;
+    }
+
+    private boolean isProofValid(ClientConnection client, LoginDecoder login) {
+        byte[] proof = new byte[LoginDecoder.proofLength()];
+        login.getProof(proof, 0, proof.length);
+        byte[] expectedProof = gateway.deriveKey(login.keyId())
+                .computeLoginProof(
+                        requireNonNull(client.challenge), login.buffer(), login.offset() - Messages.HEADER_BYTES);
+        return MessageDigest.isEqual(proof, expectedProof);
+    }
+
+    void rejectLogin(ClientConnection client, LoginStatus status, long connectionNumber) {
+        if (client.state == ClientConnection.State.CLOSED) {
+            return;
+        }
+        parts.metrics().failedLogins.increment();
+        parts.output()
+                .send(
+                        client,
+                        parts.output()
+                                .begin(replyEncoder)
+                                .status(status)
+                                .connectionNumber(connectionNumber)
+                                .timeMs(parts.cluster().getLogTimeMs()));
+        releaseConnection.accept(client);
+    }
+
+    void onLoginOutput(LoginOutputDecoder login) {
+        PendingLogin pending = loginsById.remove(login.loginId());
+        if (pending == null) {
+            return;
+        }
+        parts.queue().setState(pending.entry(), InputQueue.DONE);
+        ClientConnection client = pending.client();
+        if (login.status() != LoginStatus.ACCEPTED) {
+            rejectLogin(client, login.status(), login.connectionNumber());
+            return;
+        }
+        ClientConnection predecessor = parts.clients().findSession(login.sessionId());
+        if (predecessor != null) {
+            endSession(predecessor, SessionEndReason.SUPERSEDED);
+        }
+        client.sessionId = login.sessionId();
+        client.connectionId = login.connectionId();
+        if (client.state == ClientConnection.State.CLOSED) {
+            logDisconnect(client, /* isCleanLogout= */ false);
+        } else {
+            acceptLogin(client, login);
+        }
+    }
+
+    private void acceptLogin(ClientConnection client, LoginOutputDecoder login) {
+        client.state = ClientConnection.State.ACTIVE;
+        client.accountId = login.accountId();
+        client.scopes = (byte) login.scopes().getRaw();
+        client.budget = gateway.getBudget(login.accountId(), login.requestsPerSecond(), parts.getTimeNs());
+        client.loginSequence = login.lastSequence();
+        client.lastForwardedSequence = login.lastSequence();
+        parts.clients().addSession(client);
+        parts.metrics().logins.increment();
+        parts.output()
+                .begin(replyEncoder)
+                .status(LoginStatus.ACCEPTED)
+                .accountId(login.accountId())
+                .windowSize(Limits.SESSION_WINDOW_SIZE)
+                .connectionNumber(login.connectionNumber())
+                .lastSequence(login.lastSequence())
+                .timeMs(parts.cluster().getLogTimeMs());
+        ScopesEncoder scopes = replyEncoder.scopes();
+        scopes.buffer().putByte(scopes.offset(), client.scopes);
+        parts.output().send(client, replyEncoder);
+    }
+
+    void onSessionEnded(SessionEndedOutputDecoder ended) {
+        ClientConnection client = parts.clients().findConnection(ended.sessionId(), ended.connectionId());
+        if (client != null) {
+            endSession(client, ended.reason());
+        }
+    }
+
+    private void endSession(ClientConnection client, SessionEndReason reason) {
+        switch (reason) {
+            case SUPERSEDED -> parts.clients().close(client, CloseReason.SUPERSEDED, "a later login took the session");
+            case KEY_REVOKED -> parts.clients().close(client, CloseReason.KEY_REVOKED, "the API key was revoked");
+            default -> parts.clients().close(client, CloseReason.SESSION_LOST, "the cluster ended the session");
+        }
+    }
+
+    /** Logs the end of a connection. The engine ignores it if a later connection holds the session. */
+    void logDisconnect(ClientConnection client, boolean isCleanLogout) {
+        parts.queue()
+                .begin(disconnectEncoder)
+                .sessionId(client.sessionId)
+                .connectionId(client.connectionId)
+                .isCleanLogout(isCleanLogout ? Flag.YES : Flag.NO);
+        parts.queue().commit(disconnectEncoder, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
+    }
+
+    /** Answers the logins that have waited too long, and withdraws those that never left this shard. */
+    void pollTimers(long nowNs) {
+        long timeoutNs = MILLISECONDS.toNanos(gateway.getSettings().loginTimeoutMs());
+        while (!loginIdsByAge.isEmpty()) {
+            PendingLogin pending = loginsById.get(loginIdsByAge.getFirst());
+            if (pending != null) {
+                long receiveTimeNs = parts.queue().getReceiveTimeNs(pending.entry());
+                if (nowNs - receiveTimeNs < timeoutNs && !parts.admission().isHoldExpired(receiveTimeNs, nowNs)) {
+                    return;
+                }
+                rejectLogin(pending.client(), LoginStatus.UNAVAILABLE, 0);
+                if (pending.entry() >= parts.sender().getNeverSentPosition()) {
+                    parts.queue().setState(pending.entry(), InputQueue.DONE);
+                    loginsById.remove(loginIdsByAge.getFirst());
+                }
+            }
+            loginIdsByAge.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package com.lucerna.exchange.gateway;
+
+import com.lucerna.exchange.gateway.feed.Feeds;
+import com.lucerna.exchange.gateway.feed.Subscription;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.NanoClock;
+
+/** Authorizes the subscriptions of clients, and keeps those of each connection. */
+final class SubscriptionService {
+    private static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 1_024;
+    private static final int MAX_DEPTH_LEVELS = 1_000;
+    private static final int MAX_DEPTH_INTERVAL_MS = 60_000;
+
+    private final Feeds feeds;
+    private final NanoClock clock;
+
+    SubscriptionService(Feeds feeds, NanoClock clock) {
+        this.feeds = feeds;
+        this.clock = clock;
+    }
+
+    void onSubscribe(ClientConnection client, SubscribeDecoder request) {
+        FeedKind feed = decodeFeed(request.feedRaw());
+        int marketId = getMarketId(feed, request.marketId());
+        cancelSubscription(client, feed, marketId);
+        if (client.subscriptions == null) {
+            client.subscriptions = new Int2ObjectHashMap<>();
+        }
+        if (client.subscriptions.size() >= MAX_SUBSCRIPTIONS_PER_CONNECTION
+                || !isPermitted(client, feed, request)
+                || client.getBudget().reads().tryAcquire(1, clock.nanoTime()) > 0) {
+            client.sendSubscriptionReply(feed, marketId, SubscriptionStatus.REJECTED, 0);
+            return;
+        }
+        long fromSequence = request.fromSequence();
+        Subscription subscription = switch (feed) {
+            case MARKET -> feeds.subscribeToStream(client, StreamKind.MARKET, marketId, fromSequence);
+            case ACCOUNT -> feeds.subscribeToStream(client, StreamKind.ACCOUNT, client.accountId, fromSequence);
+            case FILLS -> feeds.subscribeToFills(client, fromSequence);
+            default -> feeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
+        };
+        client.subscriptions.put(getKey(feed, marketId), subscription);
+    }
+
+    private static boolean isPermitted(ClientConnection client, FeedKind feed, SubscribeDecoder request) {
+        return request.fromSequence() >= 0
+                && switch (feed) {
+                    case MARKET -> request.marketId() > 0;
+                    case ACCOUNT -> ScopesDecoder.read(client.scopes);
+                    case FILLS -> ScopesDecoder.admin(client.scopes);
+                    default ->
+                        request.marketId() > 0
+                                && request.levelCount() >= 1
+                                && request.levelCount() <= MAX_DEPTH_LEVELS
+                                && request.intervalMs() >= 0
+                                && request.intervalMs() <= MAX_DEPTH_INTERVAL_MS;
+                };
+    }
+
+    static void onUnsubscribe(ClientConnection client, UnsubscribeDecoder request) {
+        FeedKind feed = decodeFeed(request.feedRaw());
+        cancelSubscription(client, feed, getMarketId(feed, request.marketId()));
+    }
+
+    static void cancelAll(ClientConnection client) {
+        if (client.subscriptions != null) {
+            client.subscriptions.values().forEach(Subscription::cancel);
+            client.subscriptions = null;
+        }
+    }
+
+    private static void cancelSubscription(ClientConnection client, FeedKind feed, int marketId) {
+        Subscription subscription =
+                client.subscriptions == null ? null : client.subscriptions.remove(getKey(feed, marketId));
+        if (subscription != null) {
+            subscription.cancel();
+        }
+    }
+
+    private static FeedKind decodeFeed(short value) {
+        ProtocolException.checkField("feed", value, FeedKind.MARKET.value(), FeedKind.DEPTH.value());
+        return FeedKind.get(value);
+    }
+
+    private static int getMarketId(FeedKind feed, int requestedMarketId) {
+        return feed == FeedKind.MARKET || feed == FeedKind.DEPTH ? requestedMarketId : 0;
+    }
+
+    private static int getKey(FeedKind feed, int marketId) {
+        return feed.value() << Short.SIZE | marketId;
+    }
+}

@@ -1,0 +1,14 @@
+package com.lucerna.exchange.gateway.cluster;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** The addresses of one cluster generation. An operator's id is its index. */
+public record ClusterEndpoints(int generation, List<OperatorEndpoints> operators) {
+    public ClusterEndpoints {
+        operators = List.copyOf(operators);
+    }
+
+    /** The resolved addresses of one operator. */
+    public record OperatorEndpoints(InetSocketAddress orderAddress, InetSocketAddress feedAddress) {}
+}

@@ -1,0 +1,302 @@
+package com.lucerna.exchange.gateway.cluster;
+
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
+import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
+import com.lucerna.exchange.protocol.sbe.WitnessReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.WitnessRequestDecoder;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's links to the order port of every operator that is or may become active. It follows the leader with the
+ * highest (generation, term) as soon as that one reports, because a frozen leader keeps its socket open.
+ */
+public final class ClusterLinks {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLinks.class);
+    private static final long DIRECTORY_INTERVAL_NS = MILLISECONDS.toNanos(50);
+    private static final long LAG_SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(250);
+
+    /** Receives what the operators send. */
+    public interface Listener {
+        /** A leader is ready, and may lack any input or query that was sent before. */
+        void onLeaderChange();
+
+        /** Delivers verified output records for this shard. */
+        void onOutputs(DirectBuffer buffer, int offset, int length);
+
+        /** Delivers the reply to a linearizable query. An empty one asks for a repeat. */
+        void onQueryReply(long queryId, long position, DirectBuffer buffer, int offset, int length);
+    }
+
+    /** One operator's order link, and the address of its feed port. */
+    public record Operator(OperatorLink orderLink, InetSocketAddress feedAddress) {}
+
+    private final OperatorLink.Context context;
+    private final ClusterDirectory directory;
+    private final Witness witness;
+    private final Listener listener;
+    private final OperatorLink.Handler handler = new Handler();
+    private final OutputsDecoder outputsDecoder = new OutputsDecoder();
+    private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
+    private final List<Operator> operators = new ArrayList<>();
+
+    private List<ClusterEndpoints> clusters = List.of();
+    private @Nullable OperatorLink leader;
+    private int generation;
+    private long term;
+    private long lastLeaderContactNs;
+    private long leaderTimeMs;
+    private long leaderTimeReceiveNs;
+    private long nextDirectoryPollNs;
+    private long nextLagSampleNs;
+    private long sampledPosition;
+    private long minFeedPosition;
+
+    public ClusterLinks(
+            OperatorLink.Context context, ClusterDirectory directory, WatermarkStore store, Listener listener) {
+        this.context = context;
+        this.directory = directory;
+        this.listener = listener;
+        long nowNs = context.clock().nanoTime();
+        witness = new Witness(store, nowNs);
+        generation = witness.getWatermark().generation();
+        term = witness.getWatermark().term();
+        lastLeaderContactNs = nowNs;
+        leaderTimeReceiveNs = nowNs;
+        nextDirectoryPollNs = nowNs;
+        nextLagSampleNs = nowNs;
+    }
+
+    /** Returns the leader's link, or null if there is no leader or it is silent. */
+    public @Nullable OperatorLink findLeader() {
+        return leader != null && leader.isResponsive(context.clock().nanoTime()) ? leader : null;
+    }
+
+    /** Returns the time since the last frame from a leader, or since the start. */
+    public long getLeaderSilenceNs() {
+        return context.clock().nanoTime() - lastLeaderContactNs;
+    }
+
+    public int getGeneration() {
+        return generation;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getReleasedPosition() {
+        return witness.getReleasedPosition();
+    }
+
+    /** Returns an estimate of the log time, or 0 before the first leader. */
+    public long getLogTimeMs() {
+        return leaderTimeMs == 0
+                ? 0
+                : leaderTimeMs + NANOSECONDS.toMillis(context.clock().nanoTime() - leaderTimeReceiveNs);
+    }
+
+    /** Throws unless a linearizable read saw all that had been released when it was sent. */
+    public void checkReadPosition(long readPosition, long releasedPosition) {
+        if (readPosition < releasedPosition) {
+            throw new ContradictionException("the leader of generation=" + generation + " term=" + term
+                    + " is at position=" + readPosition + ", but this gateway has released position="
+                    + releasedPosition + "; the cluster has lost acknowledged requests");
+        }
+    }
+
+    /**
+     * Returns the operator that should serve this shard's feeds: a follower that keeps up, otherwise the leader. Keeps
+     * {@code current} if it is as good as any other and {@code isCurrentWorking}.
+     */
+    public @Nullable Operator selectFeedOperator(@Nullable Operator current, boolean isCurrentWorking) {
+        long nowNs = context.clock().nanoTime();
+        Operator best = current;
+        int bestRank = current != null && isCurrentWorking ? rankFeedOperator(current.orderLink(), nowNs) : 0;
+        int firstIndex = context.shardId() + context.shardId() / Limits.MAX_SHARDS_PER_GATEWAY;
+        for (int step = 0; step < operators.size(); step++) {
+            Operator candidate = operators.get((firstIndex + step) % operators.size());
+            int rank = rankFeedOperator(candidate.orderLink(), nowNs);
+            if (rank > bestRank && !candidate.equals(current)) {
+                best = candidate;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    private int rankFeedOperator(OperatorLink link, long nowNs) {
+        if (link.getIdentity().generation() != generation
+                || !link.isResponsive(nowNs)
+                || link.getVerifiedPosition() < minFeedPosition) {
+            return 0;
+        }
+        return switch (link.getRole()) {
+            case FOLLOWER -> 2;
+            case LEADER -> 1;
+            default -> 0;
+        };
+    }
+
+    public void pollTimers(long nowNs) {
+        if (nowNs - nextDirectoryPollNs >= 0) {
+            nextDirectoryPollNs = nowNs + DIRECTORY_INTERVAL_NS;
+            List<ClusterEndpoints> latestClusters = directory.getClusters();
+            if (!latestClusters.equals(clusters)) {
+                clusters = List.copyOf(latestClusters);
+                updateOperators();
+            }
+        }
+        if (nowNs - nextLagSampleNs >= 0) {
+            nextLagSampleNs = nowNs + LAG_SAMPLE_INTERVAL_NS;
+            minFeedPosition = sampledPosition;
+            sampledPosition = leader == null ? sampledPosition : leader.getVerifiedPosition();
+        }
+        for (int index = 0; index < operators.size(); index++) {
+            OperatorLink link = operators.get(index).orderLink();
+            link.pollTimers(nowNs);
+            link.sendHeartbeatIfDue(nowNs);
+        }
+        witness.saveIfDue(nowNs);
+    }
+
+    public void saveWatermark() {
+        witness.save();
+    }
+
+    private void updateOperators() {
+        List<Operator> obsoleteOperators = new ArrayList<>(operators);
+        operators.clear();
+        for (ClusterEndpoints cluster : clusters) {
+            if (cluster.generation() < generation) {
+                continue;
+            }
+            for (int operatorId = 0; operatorId < cluster.operators().size(); operatorId++) {
+                var identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, cluster.generation(), operatorId);
+                operators.add(reuseOrCreate(
+                        obsoleteOperators, identity, cluster.operators().get(operatorId)));
+            }
+        }
+        for (Operator operator : obsoleteOperators) {
+            operator.orderLink().disconnect("its cluster is no longer a candidate");
+        }
+    }
+
+    private Operator reuseOrCreate(
+            List<Operator> reusableOperators, PeerIdentity identity, ClusterEndpoints.OperatorEndpoints endpoints) {
+        for (int index = 0; index < reusableOperators.size(); index++) {
+            OperatorLink link = reusableOperators.get(index).orderLink();
+            if (link.getIdentity().equals(identity) && link.getAddress().equals(endpoints.orderAddress())) {
+                return reusableOperators.remove(index);
+            }
+        }
+        return new Operator(
+                new OperatorLink(context, endpoints.orderAddress(), identity, handler), endpoints.feedAddress());
+    }
+
+    private void onStatus(OperatorLink source) {
+        int sourceGeneration = source.getIdentity().generation();
+        boolean isLeading = source.getRole() == OperatorRole.LEADER
+                && !Watermark.isAfter(generation, term, 0, sourceGeneration, source.getTerm(), 0)
+                && witness.isTermCurrent(sourceGeneration, source.getTerm());
+        if (!isLeading) {
+            dropLeader(source);
+            return;
+        }
+        leaderTimeMs = source.getTimeMs();
+        leaderTimeReceiveNs = context.clock().nanoTime();
+        if (source.equals(leader) && source.getTerm() == term) {
+            return;
+        }
+        if (sourceGeneration != generation) {
+            // Makes the next directory poll close the links to earlier generations.
+            clusters = List.of();
+            nextDirectoryPollNs = leaderTimeReceiveNs + DIRECTORY_INTERVAL_NS;
+        }
+        leader = source;
+        generation = sourceGeneration;
+        term = source.getTerm();
+        listener.onLeaderChange();
+        LOGGER.info(
+                "shard={} follows operator={} generation={} term={}",
+                context.shardId(),
+                source.getIdentity().id(),
+                generation,
+                term);
+    }
+
+    private void dropLeader(OperatorLink source) {
+        if (source.equals(leader)) {
+            leader = null;
+        }
+    }
+
+    private void onOutputs(OutputsDecoder outputs) {
+        if (witness.isTermCurrent(outputs.generation(), outputs.term())) {
+            witness.recordRelease(outputs.generation(), outputs.term(), outputs.logIndex(), outputs.position());
+            listener.onOutputs(
+                    outputs.buffer(), outputs.limit() + OutputsDecoder.recordsHeaderLength(), outputs.recordsLength());
+        }
+    }
+
+    private void onReply(OperatorLink source, LinkReplyDecoder reply) {
+        if (witness.isTermCurrent(source.getIdentity().generation(), source.getTerm())) {
+            listener.onQueryReply(
+                    reply.readId(),
+                    reply.position(),
+                    reply.buffer(),
+                    reply.limit() + LinkReplyDecoder.replyHeaderLength(),
+                    reply.replyLength());
+        }
+    }
+
+    private void onWitnessRequest(OperatorLink source, WitnessRequestDecoder request) {
+        WitnessReplyEncoder reply = source.begin(new WitnessReplyEncoder());
+        witness.adoptTerm(request.generation(), request.term(), reply);
+        source.send(reply);
+        source.flush();
+        if (!witness.isTermCurrent(generation, term)) {
+            leader = null;
+        }
+    }
+
+    private final class Handler implements OperatorLink.Handler {
+        @Override
+        public void onOpen(OperatorLink source) {}
+
+        @Override
+        public void onMessage(OperatorLink source, int templateId, DirectBuffer buffer, int offset) {
+            switch (templateId) {
+                case OutputsDecoder.TEMPLATE_ID -> onOutputs(wrapDecoder(outputsDecoder, buffer, offset));
+                case LinkReplyDecoder.TEMPLATE_ID -> onReply(source, wrapDecoder(replyDecoder, buffer, offset));
+                case OperatorStatusDecoder.TEMPLATE_ID -> onStatus(source);
+                case WitnessRequestDecoder.TEMPLATE_ID ->
+                    onWitnessRequest(source, wrapDecoder(new WitnessRequestDecoder(), buffer, offset));
+                default -> {
+                    // A later operator release may send messages that this gateway does not need.
+                }
+            }
+            if (source.equals(leader)) {
+                lastLeaderContactNs = context.clock().nanoTime();
+            }
+        }
+
+        @Override
+        public void onClose(OperatorLink source) {
+            dropLeader(source);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package com.lucerna.exchange.gateway.cluster;
+
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.LinkQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardHelloEncoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A link to one port of an operator. It reconnects by itself and keeps the operator's latest status. */
+public final class OperatorLink {
+    /** Operators send a status every 50 ms, so a longer silence means a frozen or unreachable one. */
+    public static final long SILENCE_THRESHOLD_NS = MILLISECONDS.toNanos(300);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(OperatorLink.class);
+    private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
+    private static final long HEARTBEAT_INTERVAL_NS = SECONDS.toNanos(1);
+    private static final long MIN_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(20);
+    private static final long MAX_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(250);
+
+    /** Receives the events of the link. */
+    public interface Handler {
+        void onOpen(OperatorLink source);
+
+        /** Delivers a frame. An {@code OperatorStatus} has already been applied to {@code source}. */
+        void onMessage(OperatorLink source, int templateId, DirectBuffer buffer, int offset);
+
+        void onClose(OperatorLink source);
+    }
+
+    /** What all links of one shard share. */
+    public record Context(int shardId, Network network, NanoClock clock) {}
+
+    private final Context context;
+    private final InetSocketAddress address;
+    private final PeerIdentity identity;
+    private final Handler handler;
+    private final LinkListener listener = new Listener();
+    private final MessageWriter writer = new MessageWriter();
+    private final OperatorStatusDecoder statusDecoder = new OperatorStatusDecoder();
+    private final LinkQueryEncoder queryEncoder = new LinkQueryEncoder();
+
+    private @Nullable Link link;
+    private boolean isOpen;
+    private boolean needsFlush;
+    private long lastReceiveNs;
+    private long lastSendNs;
+    private long nextConnectNs;
+    private long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
+
+    private OperatorRole role = OperatorRole.RECOVERING;
+    private Admission admission = Admission.ALL;
+    private boolean isDiskFull;
+    private long term;
+    private long verifiedPosition;
+    private long timeMs;
+
+    public OperatorLink(Context context, InetSocketAddress address, PeerIdentity identity, Handler handler) {
+        this.context = context;
+        this.address = address;
+        this.identity = identity;
+        this.handler = handler;
+        nextConnectNs = context.clock().nanoTime();
+    }
+
+    /** Connects when a reconnect is due, and drops a connection that has been silent for too long. */
+    public void pollTimers(long nowNs) {
+        if (link != null) {
+            if (nowNs - lastReceiveNs > SILENCE_TIMEOUT_NS) {
+                disconnect("no frame for timeoutMs=" + NANOSECONDS.toMillis(SILENCE_TIMEOUT_NS));
+            }
+        } else if (nowNs - nextConnectNs >= 0) {
+            lastReceiveNs = nowNs;
+            link = context.network().connect(address, LinkKind.INTERNAL, listener);
+        }
+    }
+
+    /** Repeats the hello on an idle link, because a leader ends the sessions of a shard that stays silent. */
+    void sendHeartbeatIfDue(long nowNs) {
+        if (isOpen && nowNs - lastSendNs >= HEARTBEAT_INTERVAL_NS) {
+            sendHello();
+            flush();
+        }
+    }
+
+    private void sendHello() {
+        send(begin(new ShardHelloEncoder()).shardId(context.shardId()));
+    }
+
+    /** Closes the present connection. It is opened again only by {@link #pollTimers}. */
+    public void disconnect(String reason) {
+        if (link == null) {
+            return;
+        }
+        link.close();
+        link = null;
+        role = OperatorRole.RECOVERING;
+        nextConnectNs = context.clock().nanoTime() + reconnectDelayNs;
+        reconnectDelayNs = Math.min(2 * reconnectDelayNs, MAX_RECONNECT_DELAY_NS);
+        if (isOpen) {
+            isOpen = false;
+            LOGGER.info("shard={} closed its link to address={}: {}", context.shardId(), address, reason);
+            handler.onClose(this);
+        }
+    }
+
+    /** Starts a message, which {@link #send(MessageEncoderFlyweight)} then queues. */
+    public <T extends MessageEncoderFlyweight> T begin(T encoder) {
+        return writer.begin(encoder);
+    }
+
+    public void send(MessageEncoderFlyweight encoder) {
+        send(writer.getBuffer(), MessageWriter.getMessageLength(encoder));
+    }
+
+    /** Queues the frame at offset 0 of {@code buffer}. Does nothing unless the link is open. */
+    public void send(DirectBuffer buffer, int length) {
+        if (isOpen && link != null) {
+            link.send(buffer, 0, length);
+            needsFlush = true;
+            lastSendNs = context.clock().nanoTime();
+        }
+    }
+
+    public void sendQuery(long queryId, int accountId, byte[] query) {
+        send(begin(queryEncoder).readId(queryId).accountId(accountId).putQuery(query, 0, query.length));
+    }
+
+    public void flush() {
+        if (needsFlush && link != null) {
+            needsFlush = false;
+            link.flush();
+        }
+    }
+
+    public long getQueuedBytes() {
+        return link == null ? 0 : link.getQueuedBytes();
+    }
+
+    public boolean isOpen() {
+        return isOpen;
+    }
+
+    public boolean isResponsive(long nowNs) {
+        return isOpen && nowNs - lastReceiveNs < SILENCE_THRESHOLD_NS;
+    }
+
+    public PeerIdentity getIdentity() {
+        return identity;
+    }
+
+    public InetSocketAddress getAddress() {
+        return address;
+    }
+
+    public OperatorRole getRole() {
+        return role;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public Admission getAdmission() {
+        return admission;
+    }
+
+    public boolean isDiskFull() {
+        return isDiskFull;
+    }
+
+    public long getVerifiedPosition() {
+        return verifiedPosition;
+    }
+
+    long getTimeMs() {
+        return timeMs;
+    }
+
+    private void applyStatus(OperatorStatusDecoder status) {
+        role = status.role();
+        admission = status.admission();
+        isDiskFull = status.isDiskFull() == Flag.YES;
+        term = status.term();
+        verifiedPosition = status.verifiedPosition();
+        timeMs = status.timeMs();
+        reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
+    }
+
+    private final class Listener implements LinkListener {
+        @Override
+        public void onOpen(Link source) {
+            if (!source.equals(link)) {
+                return;
+            }
+            if (!source.getPeer().equals(identity)) {
+                LOGGER.warn("address={} presented peer={}, expected={}", address, source.getPeer(), identity);
+                disconnect("wrong peer");
+                return;
+            }
+            isOpen = true;
+            lastReceiveNs = context.clock().nanoTime();
+            sendHello();
+            handler.onOpen(OperatorLink.this);
+            flush();
+        }
+
+        @Override
+        public void onFrame(Link source, DirectBuffer buffer, int offset, int length) {
+            if (!source.equals(link)) {
+                return;
+            }
+            lastReceiveNs = context.clock().nanoTime();
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == OperatorStatusDecoder.TEMPLATE_ID) {
+                applyStatus(wrapDecoder(statusDecoder, buffer, offset));
+            }
+            handler.onMessage(OperatorLink.this, templateId, buffer, offset);
+        }
+
+        @Override
+        public void onClose(Link source, String reason) {
+            if (source.equals(link)) {
+                disconnect(reason);
+            }
+        }
+    }
+}

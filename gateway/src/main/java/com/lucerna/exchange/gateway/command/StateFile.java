@@ -1,0 +1,65 @@
+package com.lucerna.exchange.gateway.command;
+
+import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A small TOML file of recomputable state, replaced atomically. A failure to read or write it is logged and does not
+ * stop the gateway.
+ */
+final class StateFile<T> {
+    static final int FORMAT_VERSION = 1;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
+
+    private final Path file;
+    private final Class<T> type;
+    private @Nullable T savedValue;
+    private boolean isFailing;
+
+    StateFile(Path file, Class<T> type) {
+        this.file = file;
+        this.type = type;
+    }
+
+    Optional<T> load() {
+        try {
+            savedValue = Files.exists(file) ? TomlFiles.read(file, type) : null;
+        } catch (UserInputException exception) {
+            LOGGER.warn("ignoring an unreadable state file: {}", exception.getMessage());
+        }
+        return Optional.ofNullable(savedValue);
+    }
+
+    synchronized void saveIfChanged(T value) {
+        if (value.equals(savedValue)) {
+            return;
+        }
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        try {
+            TomlFiles.write(temporaryFile, value);
+            try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+                channel.force(/* metaData= */ false);
+            }
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            savedValue = value;
+            isFailing = false;
+        } catch (IOException | UncheckedIOException exception) {
+            if (!isFailing) {
+                LOGGER.warn("cannot save file={}: {}", file, exception.toString());
+            }
+            isFailing = true;
+        }
+    }
+}

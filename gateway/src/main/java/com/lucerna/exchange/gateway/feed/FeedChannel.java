@@ -1,0 +1,80 @@
+package com.lucerna.exchange.gateway.feed;
+
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.StreamSubscribeEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeEncoder;
+import org.jspecify.annotations.Nullable;
+
+/** One link to a feed port, which outlasts changes of the operator behind it. */
+final class FeedChannel {
+    private final StreamSubscribeEncoder subscribeEncoder = new StreamSubscribeEncoder();
+    private final StreamUnsubscribeEncoder unsubscribeEncoder = new StreamUnsubscribeEncoder();
+    private @Nullable OperatorLink link;
+    private long position;
+
+    /** Closes the present link and starts to use {@code newLink}. */
+    void replaceLink(OperatorLink newLink) {
+        if (link != null) {
+            link.disconnect("another operator serves the feeds");
+        }
+        link = newLink;
+    }
+
+    boolean owns(OperatorLink source) {
+        return source.equals(link);
+    }
+
+    boolean isResponsive(long nowNs) {
+        return link != null && link.isResponsive(nowNs);
+    }
+
+    /** Returns the input position through which the present link has delivered every started stream, or 0. */
+    long getPosition() {
+        return position;
+    }
+
+    void advancePosition(long newPosition) {
+        position = Math.max(position, newPosition);
+    }
+
+    void resetPosition() {
+        position = 0;
+    }
+
+    /** Returns whether the request was sent, in which case a {@code StreamStart} follows unless the link closes. */
+    boolean subscribe(StreamKind kind, int key, long fromSequence, long afterPosition) {
+        if (link == null || !link.isOpen()) {
+            return false;
+        }
+        link.send(link.begin(subscribeEncoder).stream(kind)
+                .key(key)
+                .fromSequence(fromSequence)
+                .afterPosition(afterPosition));
+        return true;
+    }
+
+    void unsubscribe(StreamKind kind, int key) {
+        if (link != null) {
+            link.send(link.begin(unsubscribeEncoder).stream(kind).key(key));
+        }
+    }
+
+    void sendQuery(long queryId, byte[] query) {
+        if (link != null) {
+            link.sendQuery(queryId, 0, query);
+        }
+    }
+
+    void pollTimers(long nowNs) {
+        if (link != null) {
+            link.pollTimers(nowNs);
+        }
+    }
+
+    void flush() {
+        if (link != null) {
+            link.flush();
+        }
+    }
+}

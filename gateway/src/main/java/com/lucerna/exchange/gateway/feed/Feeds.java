@@ -1,0 +1,210 @@
+package com.lucerna.exchange.gateway.feed;
+
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.ArrayList;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feeds of one shard. It holds two links to the feed port of one operator: one for live events, and one for
+ * replays and queries, whose volume therefore never delays a live event.
+ */
+public final class Feeds {
+    private static final long SELECTION_INTERVAL_NS = MILLISECONDS.toNanos(5);
+    private static final long SOURCE_TIMEOUT_NS = SECONDS.toNanos(1);
+
+    /** Receives the replies to {@link #sendQuery}. */
+    public interface QueryListener {
+        /** Queries sent before this call may have been lost. */
+        void onFeedLinkOpen();
+
+        void onFeedReply(long queryId, long position, DirectBuffer buffer, int offset, int length);
+    }
+
+    private final OperatorLink.Context context;
+    private final ClusterLinks cluster;
+    private final QueryListener queryListener;
+    private final OperatorLink.Handler handler = new Handler();
+    private final FeedChannel liveChannel = new FeedChannel();
+    private final FeedChannel bulkChannel = new FeedChannel();
+    private final Long2ObjectHashMap<SequencedStream> streams = new Long2ObjectHashMap<>();
+    private final FillStream fills = new FillStream(liveChannel);
+    private final DepthFeed depth;
+    private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
+    private final StreamStartDecoder startDecoder = new StreamStartDecoder();
+    private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
+    private ClusterLinks.@Nullable Operator source;
+    private long lastWorkingNs;
+    private long nextSelectionNs;
+
+    public Feeds(
+            OperatorLink.Context context, ClusterLinks cluster, RandomGenerator random, QueryListener queryListener) {
+        this.context = context;
+        this.cluster = cluster;
+        this.queryListener = queryListener;
+        nextSelectionNs = context.clock().nanoTime();
+        depth = new DepthFeed(bulkChannel, random, nextSelectionNs);
+    }
+
+    /** Subscribes to a market or account stream from {@code fromSequence}, or from its next event if that is 0. */
+    public Subscription subscribeToStream(FeedSink sink, StreamKind kind, int key, long fromSequence) {
+        long streamId = getStreamId(kind.value(), key);
+        SequencedStream stream = streams.get(streamId);
+        if (stream == null) {
+            stream = new SequencedStream(kind, key, liveChannel, bulkChannel, () -> streams.remove(streamId));
+            streams.put(streamId, stream);
+        }
+        return stream.subscribe(sink, fromSequence);
+    }
+
+    public Subscription subscribeToFills(FeedSink sink, long fromPosition) {
+        return fills.subscribe(sink, fromPosition);
+    }
+
+    public Subscription subscribeToDepth(FeedSink sink, int marketId, int levelCount, int intervalMs) {
+        return depth.subscribe(
+                sink, marketId, levelCount, intervalMs, context.clock().nanoTime());
+    }
+
+    /** Sends a query that reads some verified position. {@code queryId} must be positive. */
+    public void sendQuery(long queryId, byte[] query) {
+        bulkChannel.sendQuery(queryId, query);
+    }
+
+    /** Continues the paced fan-out, flushes both links, and returns the amount of work done. */
+    public int poll(long nowNs) {
+        liveChannel.flush();
+        bulkChannel.flush();
+        return depth.fanOut(nowNs);
+    }
+
+    public void pollTimers(long nowNs) {
+        if (nowNs - nextSelectionNs < 0) {
+            return;
+        }
+        nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
+        if (liveChannel.isResponsive(nowNs) && bulkChannel.isResponsive(nowNs)) {
+            lastWorkingNs = nowNs;
+        }
+        ClusterLinks.Operator selected = cluster.selectFeedOperator(source, nowNs - lastWorkingNs < SOURCE_TIMEOUT_NS);
+        if (selected != null && !selected.equals(source)) {
+            source = selected;
+            lastWorkingNs = nowNs;
+            PeerIdentity identity = selected.orderLink().getIdentity();
+            liveChannel.replaceLink(new OperatorLink(context, selected.feedAddress(), identity, handler));
+            bulkChannel.replaceLink(new OperatorLink(context, selected.feedAddress(), identity, handler));
+        }
+        liveChannel.pollTimers(nowNs);
+        bulkChannel.pollTimers(nowNs);
+        depth.pollTimers(nowNs);
+        fills.reportProgress();
+    }
+
+    private static long getStreamId(int kind, int key) {
+        return (long) kind << Integer.SIZE | Integer.toUnsignedLong(key);
+    }
+
+    private void onRecords(FeedChannel channel, StreamRecordsDecoder records) {
+        DirectBuffer buffer = records.buffer();
+        int offset = records.limit() + StreamRecordsDecoder.recordsHeaderLength();
+        int endOffset = offset + records.recordsLength();
+        while (offset < endOffset) {
+            int route = OutputRecord.getRoute(buffer, offset);
+            int messageOffset = offset + OutputRecord.HEADER_BYTES;
+            int messageLength = OutputRecord.getMessageLength(buffer, offset);
+            if (route == StreamKind.FILLS.value()) {
+                fills.onEvent(buffer, messageOffset, messageLength);
+            } else {
+                SequencedStream stream = streams.get(getStreamId(route, OutputRecord.getKey(buffer, offset)));
+                if (stream != null) {
+                    stream.onEvent(
+                            channel, OutputRecord.getSequence(buffer, offset), buffer, messageOffset, messageLength);
+                }
+            }
+            offset = messageOffset + messageLength;
+        }
+        channel.advancePosition(records.position());
+        if (channel.equals(liveChannel)) {
+            fills.onPosition(records.position());
+        }
+    }
+
+    private void onStart(FeedChannel channel, StreamStartDecoder start) {
+        boolean hasGap = start.hasGap() == Flag.YES;
+        if (start.stream() == StreamKind.FILLS) {
+            fills.onStart(start.nextSequence(), hasGap);
+            return;
+        }
+        SequencedStream stream = streams.get(getStreamId(start.streamRaw(), start.key()));
+        if (stream != null) {
+            stream.onStart(channel, start.nextSequence(), hasGap);
+        }
+    }
+
+    private void onReply(LinkReplyDecoder reply) {
+        int offset = reply.limit() + LinkReplyDecoder.replyHeaderLength();
+        if (DepthFeed.ownsQuery(reply.readId())) {
+            depth.onReply(reply.readId(), reply.buffer(), offset, reply.replyLength());
+        } else {
+            queryListener.onFeedReply(reply.readId(), reply.position(), reply.buffer(), offset, reply.replyLength());
+        }
+    }
+
+    private final class Handler implements OperatorLink.Handler {
+        private FeedChannel getChannel(OperatorLink link) {
+            return liveChannel.owns(link) ? liveChannel : bulkChannel;
+        }
+
+        @Override
+        public void onOpen(OperatorLink link) {
+            FeedChannel channel = getChannel(link);
+            streams.values().forEach(stream -> stream.onChannelOpen(channel));
+            if (channel.equals(liveChannel)) {
+                fills.request();
+            } else {
+                depth.onChannelOpen(context.clock().nanoTime());
+                queryListener.onFeedLinkOpen();
+            }
+        }
+
+        @Override
+        public void onMessage(OperatorLink link, int templateId, DirectBuffer buffer, int offset) {
+            switch (templateId) {
+                case StreamRecordsDecoder.TEMPLATE_ID ->
+                    onRecords(getChannel(link), wrapDecoder(recordsDecoder, buffer, offset));
+                case StreamStartDecoder.TEMPLATE_ID ->
+                    onStart(getChannel(link), wrapDecoder(startDecoder, buffer, offset));
+                case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
+                default -> {
+                    // A status only shows that the link is alive.
+                }
+            }
+        }
+
+        @Override
+        public void onClose(OperatorLink link) {
+            FeedChannel channel = getChannel(link);
+            for (SequencedStream stream : new ArrayList<>(streams.values())) {
+                stream.onChannelClose(channel);
+            }
+            if (channel.equals(liveChannel)) {
+                fills.onChannelClose();
+            }
+            channel.resetPosition();
+        }
+    }
+}

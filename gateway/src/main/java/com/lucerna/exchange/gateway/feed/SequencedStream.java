@@ -1,0 +1,218 @@
+package com.lucerna.exchange.gateway.feed;
+
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import org.agrona.DirectBuffer;
+
+/**
+ * One market's or account's stream and its subscribers on this shard. Live events come over one channel. A subscriber
+ * that resumes from an earlier number is served over a second channel until it has caught up, so its replay never
+ * delays the others. Each subscriber gets an event only if it is the next one it expects, or after a gap notice.
+ */
+final class SequencedStream {
+    /** The sequence number of a stream whose next event will name it. */
+    private static final long UNKNOWN = 0;
+
+    /** This stream's subscription on one channel. */
+    private final class Upstream {
+        final FeedChannel channel;
+        int subscriberCount;
+        int pendingStartCount;
+        boolean isStarted;
+        long nextSequence;
+        long resumePosition;
+
+        Upstream(FeedChannel channel) {
+            this.channel = channel;
+        }
+
+        void request() {
+            isStarted = false;
+            if (channel.subscribe(kind, key, nextSequence, resumePosition)) {
+                pendingStartCount++;
+            }
+        }
+
+        void release() {
+            if (--subscriberCount == 0) {
+                isStarted = false;
+                nextSequence = UNKNOWN;
+                resumePosition = 0;
+                channel.unsubscribe(kind, key);
+            }
+        }
+
+        boolean willDeliver(long sequence) {
+            return isStarted && nextSequence != UNKNOWN && sequence >= nextSequence;
+        }
+    }
+
+    private final class Subscriber extends Subscription {
+        /** The upstream that announces this subscriber's start and its gaps. */
+        Upstream source = live;
+
+        long nextSequence;
+        boolean isAnnounced;
+
+        Subscriber(FeedSink sink, long nextSequence) {
+            super(sink);
+            this.nextSequence = nextSequence;
+        }
+
+        void announce(SubscriptionStatus status, long sequence) {
+            nextSequence = sequence;
+            isAnnounced = true;
+            sink.sendSubscriptionReply(FeedKind.get(kind.value()), key, status, sequence);
+        }
+
+        void leaveReplayIfCaughtUp() {
+            if (source.equals(replay) && isAnnounced && live.willDeliver(nextSequence)) {
+                source = live;
+                replay.release();
+            }
+        }
+
+        @Override
+        void remove() {
+            subscribers.remove(this);
+            if (source.equals(replay)) {
+                replay.release();
+            }
+            live.release();
+            reportIfUnused();
+        }
+    }
+
+    private final StreamKind kind;
+    private final int key;
+    private final Runnable onUnused;
+    private final Upstream live;
+    private final Upstream replay;
+    private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+
+    SequencedStream(StreamKind kind, int key, FeedChannel liveChannel, FeedChannel replayChannel, Runnable onUnused) {
+        this.kind = kind;
+        this.key = key;
+        this.onUnused = onUnused;
+        live = new Upstream(liveChannel);
+        replay = new Upstream(replayChannel);
+    }
+
+    Subscription subscribe(FeedSink sink, long fromSequence) {
+        var subscriber = new Subscriber(sink, fromSequence);
+        subscribers.add(subscriber);
+        if (live.subscriberCount++ == 0) {
+            live.request();
+        }
+        if (fromSequence == UNKNOWN) {
+            if (live.isStarted) {
+                subscriber.announce(SubscriptionStatus.ACTIVE, live.nextSequence);
+            }
+        } else if (live.willDeliver(fromSequence)) {
+            subscriber.announce(SubscriptionStatus.ACTIVE, fromSequence);
+        } else {
+            subscriber.source = replay;
+            replay.subscriberCount++;
+            replay.resumePosition = 0;
+            requestReplay();
+        }
+        return subscriber;
+    }
+
+    private void requestReplay() {
+        long minSequence = Long.MAX_VALUE;
+        for (int index = 0; index < subscribers.getSize(); index++) {
+            Subscriber subscriber = subscribers.get(index);
+            if (subscriber.source.equals(replay) && subscriber.nextSequence != UNKNOWN) {
+                minSequence = Math.min(minSequence, subscriber.nextSequence);
+            }
+        }
+        replay.nextSequence = minSequence == Long.MAX_VALUE ? UNKNOWN : minSequence;
+        replay.request();
+    }
+
+    void onChannelOpen(FeedChannel channel) {
+        if (channel.equals(live.channel)) {
+            live.request();
+        } else if (replay.subscriberCount > 0) {
+            requestReplay();
+        }
+    }
+
+    void onChannelClose(FeedChannel channel) {
+        Upstream upstream = getUpstream(channel);
+        if (upstream.isStarted) {
+            upstream.resumePosition = Math.max(upstream.resumePosition, channel.getPosition());
+        }
+        upstream.isStarted = false;
+        upstream.pendingStartCount = 0;
+        reportIfUnused();
+    }
+
+    void onStart(FeedChannel channel, long nextSequence, boolean hasGap) {
+        Upstream upstream = getUpstream(channel);
+        if (upstream.pendingStartCount == 0 || --upstream.pendingStartCount > 0) {
+            return;
+        }
+        if (upstream.subscriberCount == 0) {
+            reportIfUnused();
+            return;
+        }
+        upstream.isStarted = true;
+        // An operator that lags behind the previous one starts at events that were already delivered.
+        upstream.nextSequence =
+                hasGap && nextSequence == UNKNOWN ? UNKNOWN : Math.max(upstream.nextSequence, nextSequence);
+        for (int index = 0; index < subscribers.getSize(); index++) {
+            Subscriber subscriber = subscribers.get(index);
+            if (subscriber.source.equals(upstream)) {
+                announceStart(subscriber, upstream.nextSequence, hasGap);
+            }
+            subscriber.leaveReplayIfCaughtUp();
+        }
+    }
+
+    private static void announceStart(Subscriber subscriber, long startSequence, boolean hasGap) {
+        boolean missesEvents = subscriber.nextSequence == UNKNOWN
+                ? hasGap && subscriber.isAnnounced
+                : subscriber.nextSequence < startSequence || (hasGap && startSequence == UNKNOWN);
+        if (missesEvents) {
+            subscriber.announce(SubscriptionStatus.GAP, startSequence);
+        } else if (!subscriber.isAnnounced) {
+            subscriber.announce(SubscriptionStatus.ACTIVE, Math.max(subscriber.nextSequence, startSequence));
+        }
+    }
+
+    void onEvent(FeedChannel channel, long sequence, DirectBuffer buffer, int offset, int length) {
+        Upstream upstream = getUpstream(channel);
+        if (!upstream.isStarted || sequence < upstream.nextSequence) {
+            return;
+        }
+        upstream.nextSequence = sequence + 1;
+        for (int index = 0; index < subscribers.getSize(); index++) {
+            Subscriber subscriber = subscribers.get(index);
+            if (subscriber.nextSequence < sequence && subscriber.source.equals(upstream)) {
+                if (subscriber.nextSequence != UNKNOWN) {
+                    subscriber.announce(SubscriptionStatus.GAP, sequence);
+                }
+                subscriber.nextSequence = sequence;
+            }
+            if (subscriber.nextSequence == sequence && subscriber.isAnnounced) {
+                subscriber.nextSequence++;
+                subscriber.sink.sendEvent(buffer, offset, length);
+            }
+            subscriber.leaveReplayIfCaughtUp();
+        }
+    }
+
+    private Upstream getUpstream(FeedChannel channel) {
+        return channel.equals(live.channel) ? live : replay;
+    }
+
+    /** The stream stays registered while a start is pending, so that no later subscription mistakes it for its own. */
+    private void reportIfUnused() {
+        if (subscribers.getSize() == 0 && live.pendingStartCount == 0 && replay.pendingStartCount == 0) {
+            onUnused.run();
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package com.lucerna.exchange.gateway.feed;
+
+/** One sink's interest in one feed. */
+public abstract class Subscription {
+    final FeedSink sink;
+
+    /** The index in its {@link SubscriptionList}, or -1 once removed. */
+    int listIndex = -1;
+
+    Subscription(FeedSink sink) {
+        this.sink = sink;
+    }
+
+    /** Stops the delivery. A repeat has no effect. */
+    public final void cancel() {
+        if (listIndex >= 0) {
+            remove();
+        }
+    }
+
+    abstract void remove();
+}
