@@ -1,0 +1,137 @@
+package com.lucerna.exchange.reference.driver;
+
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
+import java.util.ArrayList;
+import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.List;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
+import java.util.Map;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
+import java.util.Objects;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import java.util.TreeMap;
+/** Drives an executor that was created from {@link TestGenesis}, one batch a call, and keeps its outputs. */
+public final class ExchangeDriver implements AutoCloseable {
+    /** The read, trade, withdraw and oracle scopes. */
+    public static final int TRADER_SCOPES = 0b1111;
+
+    public static final long START_TIME_MS = 1_800_000_000_000L;
+    private static final int MAX_DRAIN_BATCHES = 10_000;
+
+    private final BatchExecutor executor;
+    private final List<Output> outputs = new ArrayList<>();
+    private final Map<Integer, LoginOutputDecoder> logins = new TreeMap<>();
+    private final Map<Integer, Long> lastSequences = new TreeMap<>();
+    private long position;
+    private long timeMs = START_TIME_MS;
+    private long adminSequence;
+    private long depositNumber;
+
+    public ExchangeDriver(BatchExecutor executor) {
+        this.executor = executor;
+        logInKey(Limits.ADMIN_KEY_ID, false);
+    }
+
+    /** Executes one batch and returns its outputs. */
+    public List<Output> executeInputs(EncodedMessage... inputs) {
+        List<Output> batchOutputs = Output.splitRecords(executor.executeBatch(++position, timeMs, EncodedMessage.joinList(List.of(inputs))));
+        outputs.addAll(batchOutputs);
+        return batchOutputs;
+    }
+
+    /** Executes empty batches until no work is pending, and returns their number. */
+    public int drainPendingWork() {
+        int batchCount = 0;
+        for (; executor.hasPendingWork(); batchCount++) {
+            if (batchCount == MAX_DRAIN_BATCHES) {
+                throw new IllegalStateException("work is still pending after batchCount=" + batchCount);
+            }
+            executeInputs();
+        }
+        return batchCount;
+    }
+
+    /** Advances the log time, and executes one empty batch. */
+    public void advanceTime(long durationMs) {
+        timeMs += durationMs;
+        executeInputs();
+    }
+
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    /** Returns the outputs since the previous call. */
+    public List<Output> takeOutputs() {
+        List<Output> takenOutputs = List.copyOf(outputs);
+        outputs.clear();
+        return takenOutputs;
+    }
+
+    /** Starts a new connection on slot 0 of the key. */
+    public LoginOutputDecoder logInKey(int keyId, boolean cancelsOnDisconnect) {
+        List<Output> batchOutputs = executeInputs(Inputs.encodeLogin(keyId, 0, cancelsOnDisconnect, position + 1, position + 1));
+        LoginOutputDecoder login = Output.selectMessages(batchOutputs, LoginOutputDecoder.class).getFirst();
+        logins.put(keyId, login);
+        return login;
+    }
+
+    /** Funds the account, and logs in a key with the same id and {@link #TRADER_SCOPES}. */
+    public void createTrader(int accountId, long cash) {
+        administerExchange(Commands.encodeSetAccount(accountId, 0, 0), Commands.encodeIssueKey(accountId, accountId, TRADER_SCOPES));
+        depositCash(accountId, cash);
+        logInKey(accountId, false);
+    }
+
+    public void depositCash(int accountId, long amount) {
+        executeInputs(Inputs.encodeDeposit(++depositNumber, accountId, amount));
+    }
+
+    /** Runs administration commands, and throws {@link IllegalStateException} if one fails. */
+    public void administerExchange(EncodedMessage... commands) {
+        ResultDecoder result = sendCommand(Limits.ADMIN_KEY_ID, Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands))));
+        if (result.code() != ResultCode.OK) {
+            throw new IllegalStateException("administration failed: result=" + result);
+        }
+    }
+
+    public ResultDecoder sendCommand(int keyId, EncodedMessage command) {
+        return Output.selectMessages(executeInputs(encodeNextRequests(keyId, List.of(command))), ResultDecoder.class).getFirst();
+    }
+
+    /** Encodes commands under the key's next sequence numbers, and confirms all earlier results. */
+    public EncodedMessage encodeNextRequests(int keyId, List<EncodedMessage> commands) {
+        long lastSequence = lastSequences.merge(keyId, (long) commands.size(), Long::sum);
+        return encodeRequests(keyId, lastSequence - commands.size() + 1, commands);
+    }
+
+    /** Encodes commands from {@code firstSequence} on the key's present connection. */
+    public EncodedMessage encodeRequests(int keyId, long firstSequence, List<EncodedMessage> commands) {
+        LoginOutputDecoder login = Objects.requireNonNull(logins.get(keyId), () -> "keyId=" + keyId + " is not logged in");
+        return Inputs.encodeRequests(login.sessionId(), login.connectionId(), EncodedMessage.joinList(commands), input -> input.firstSequence(firstSequence));
+    }
+
+    public AccountReplyDecoder queryAccount(int accountId) {
+        return executor.answerQuery(accountId, Queries.ACCOUNT).decodeAs(AccountReplyDecoder.class);
+    }
+
+    public ExchangeReplyDecoder queryExchange() {
+        return executor.answerQuery(0, Queries.EXCHANGE).decodeAs(ExchangeReplyDecoder.class);
+    }
+
+    public MarketsReplyDecoder.MarketsDecoder queryMarket(int marketId) {
+        return executor.answerQuery(0, Queries.encodeMarkets(marketId)).decodeAs(MarketsReplyDecoder.class).markets().next();
+    }
+
+    public DepthReplyDecoder queryDepth(int marketId) {
+        return executor.answerQuery(0, Queries.encodeDepth(marketId, 0)).decodeAs(DepthReplyDecoder.class);
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}

@@ -1,0 +1,116 @@
+package com.lucerna.exchange.reference.model;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
+import java.util.TreeMap;
+/** An account. Every total is recomputed from the positions and the orders on each call. */
+final class Account {
+    static final int DEFAULT_MAX_OPEN_ORDERS = 100_000;
+
+    final int id;
+    final NavigableMap<Integer, Position> positions = new TreeMap<>();
+    final NavigableMap<Long, Order> openOrders = new TreeMap<>();
+    final Map<String, Order> ordersByClientId = new TreeMap<>();
+
+    long cash;
+    long depositedTotal;
+    long withdrawnTotal;
+    long sequence;
+    int maxOpenOrders = DEFAULT_MAX_OPEN_ORDERS;
+    int requestsPerSecond;
+    boolean isLiquidating;
+
+    Account(int id) {
+        this.id = id;
+    }
+
+    Position getPosition(Market market) {
+        return positions.computeIfAbsent(market.id, _ -> new Position(market));
+    }
+
+    List<Position> getNonzeroPositions() {
+        return positions.values().stream().filter(position -> position.lots != 0).toList();
+    }
+
+    void addCash(long amount) {
+        cash = Math.addExact(cash, amount);
+    }
+
+    /** Returns a copy of the cash and the positions, without orders, as they would be after this fill. */
+    Account simulateFill(Market market, Side side, long priceTicks, long lots, long fee) {
+        var copy = new Account(id);
+        copy.cash = Math.subtractExact(cash, computeOwedFunding());
+        for (Position position : positions.values()) {
+            Position positionCopy = copy.getPosition(position.market);
+            positionCopy.lots = position.lots;
+            positionCopy.cost = position.cost;
+            positionCopy.fundingIndex = position.market.fundingIndex;
+        }
+        Position filledPosition = copy.getPosition(market);
+        filledPosition.fundingIndex = market.fundingIndex;
+        copy.addCash(filledPosition.applyFill(side, priceTicks, lots) - fee);
+        return copy;
+    }
+
+    /** Returns the orders that rest in {@code market} and are not voided. */
+    Stream<Order> findRestingOrders(Market market) {
+        return openOrders.values().stream()
+                .filter(order -> order.market.id == market.id && order.status == OrderStatus.OPEN && !order.isVoided);
+    }
+
+    long computeOpenLots(Market market, Side side) {
+        return findRestingOrders(market)
+                .filter(order -> order.side == side && !order.isReduceOnly)
+                .mapToLong(Order::getRemainingLots)
+                .sum();
+    }
+
+    /** Returns the size on {@code side} that the position would have if all orders of that side filled. */
+    long computeExposureLots(Market market, Side side) {
+        return Arithmetic.getSign(side) * getPosition(market).lots + computeOpenLots(market, side);
+    }
+
+    /** Returns the initial margin in {@code market} with {@code addedLots} more resting on {@code side}. */
+    long computeMarketInitialMargin(Market market, Side side, long addedLots) {
+        long exposureLots = Math.max(
+                computeExposureLots(market, side) + addedLots, computeExposureLots(market, Arithmetic.getOpposite(side)));
+        return market.computeMargin(market.computeNotional(market.markTicks, exposureLots));
+    }
+
+    long computeInitialMargin() {
+        return sumOverPositions(position -> computeMarketInitialMargin(position.market, Side.BUY, 0));
+    }
+
+    long computeMaintenanceMargin() {
+        return sumOverPositions(position -> position.market.computeMargin(position.computeNotional()) / 2);
+    }
+
+    long computeGrossNotional() {
+        return sumOverPositions(Position::computeNotional);
+    }
+
+    long computeOwedFunding() {
+        return sumOverPositions(Position::computeFundingPayment);
+    }
+
+    long computeEquity() {
+        long unrealizedPnl = sumOverPositions(
+                position -> position.market.computeNotional(position.market.markTicks, position.lots) - position.cost);
+        return Arithmetic.sumExact(cash, -computeOwedFunding(), unrealizedPnl);
+    }
+
+    long computeWithdrawable() {
+        long reserve = Math.max(computeInitialMargin(), Math.ceilDiv(computeGrossNotional(), 10));
+        long equity = computeEquity();
+        return equity <= reserve ? 0 : Math.max(0, Math.min(cash - computeOwedFunding(), equity - reserve));
+    }
+
+    private long sumOverPositions(ToLongFunction<Position> term) {
+        return positions.values().stream().mapToLong(term).reduce(0, Math::addExact);
+    }
+}

@@ -1,0 +1,191 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.protocol.AdminSignatureInput;
+import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import java.math.BigInteger;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import java.util.List;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
+import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
+import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/** Checks and runs the administrator's signed commands. */
+final class Administration {
+    private static final long MAX_NOTIONAL = 1L << 53;
+    private static final long DAY_MS = 86_400_000;
+
+    private final ExchangeState state;
+    private final EventWriter events;
+    private final Sessions sessions;
+    private final Pricing pricing;
+    private final Genesis genesis;
+    private final SignatureVerifier verifier;
+
+    Administration(ExchangeState state, EventWriter events, Sessions sessions, Pricing pricing, Genesis genesis, SignatureVerifier verifier) {
+        this.state = state;
+        this.events = events;
+        this.sessions = sessions;
+        this.pricing = pricing;
+        this.genesis = genesis;
+        this.verifier = verifier;
+    }
+
+    Outcome runSignedCommands(int senderKeyId, AdministerDecoder request) {
+        byte[] signature = new byte[AdministerDecoder.signatureLength()];
+        request.getSignature(signature, 0, signature.length);
+        byte[] list = new byte[request.commandsLength()];
+        request.getCommands(list, 0, list.length);
+        List<EncodedMessage> commands = EncodedMessage.splitList(list).orElseThrow(() -> new Rejection(ResultCode.MALFORMED));
+        require(request.adminSequence() > state.adminSequence, ResultCode.STALE_ADMIN_SEQUENCE);
+        byte[] signedBytes = AdminSignatureInput.encode(genesis.getExchangeId(), request.adminSequence(), list);
+        require(verifier.verifySignature(genesis.getAdminPublicKey(), signedBytes, signature), ResultCode.BAD_SIGNATURE);
+        state.adminSequence = request.adminSequence();
+        for (int index = 0; index < commands.size(); index++) {
+            try {
+                runCommand(senderKeyId, commands.get(index));
+            } catch (Rejection rejection) {
+                return Outcome.createFromCode(rejection.getCode(), index);
+            }
+        }
+        return Outcome.createFromCode(ResultCode.OK, commands.size());
+    }
+
+    private void runCommand(int senderKeyId, EncodedMessage message) {
+        switch (MessageValidator.decodeWellFormed(message)) {
+            case SetAccountDecoder command -> setAccount(command);
+            case IssueKeyDecoder command -> issueKey(command);
+            case RevokeKeyDecoder command -> revokeKey(senderKeyId, command.keyId());
+            case SetMarketDecoder command -> setMarket(MarketParameters.decodeCommand(command));
+            case SetMarketModeDecoder command -> {
+                for (Market market : state.selectMarkets(command.marketId())) {
+                    market.mode = command.mode();
+                    events.emitPriceEvent(market);
+                }
+                state.isScanRequested = true;
+            }
+            case SettleFundingDecoder command -> {
+                List<Market> markets = state.selectMarkets(command.marketId());
+                checkRange(command.ratePpb(), -50_000_000, 50_000_000);
+                markets.forEach(market -> pricing.applyFundingRate(market, command.ratePpb()));
+            }
+            case SetEpochScheduleDecoder command -> {
+                checkRange(command.anchorTimeMs(), 0, 1L << 60);
+                checkRange(command.epochLengthMs(), 100, DAY_MS);
+                state.epochAnchorTimeMs = command.anchorTimeMs();
+                state.epochLengthMs = command.epochLengthMs();
+            }
+            case SetWithdrawalsPausedDecoder command -> state.areWithdrawalsPaused = command.isPaused() == Flag.YES;
+            case SetDisconnectGraceDecoder command -> {
+                checkRange(command.graceMs(), 0, 3_600_000);
+                state.disconnectGraceMs = command.graceMs();
+            }
+            case null, default -> throw new Rejection(ResultCode.MALFORMED);
+        }
+    }
+
+    private void setAccount(SetAccountDecoder command) {
+        checkRange(command.accountId(), 0, ExchangeState.MAX_ID);
+        require(command.maxOpenOrders() >= 0 && command.requestsPerSecond() >= 0, ResultCode.INVALID_PARAMETER);
+        Account account = state.ensureAccount(command.accountId());
+        account.maxOpenOrders = command.maxOpenOrders() == 0 ? Account.DEFAULT_MAX_OPEN_ORDERS : command.maxOpenOrders();
+        account.requestsPerSecond = command.requestsPerSecond();
+    }
+
+    private void issueKey(IssueKeyDecoder command) {
+        checkRange(command.keyId(), 1, ExchangeState.MAX_ID);
+        require(!command.scopes().isEmpty(), ResultCode.INVALID_PARAMETER);
+        require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
+        state.keys.put(command.keyId(), new ExchangeState.Key(command.keyId(), state.getAccount(command.accountId()), (byte) command.scopes().getRaw()));
+    }
+
+    private void revokeKey(int senderKeyId, int keyId) {
+        require(state.keys.containsKey(keyId), ResultCode.UNKNOWN_KEY);
+        require(keyId != senderKeyId, ResultCode.INVALID_PARAMETER);
+        state.revokedKeyIds.add(keyId);
+        state.markets.values().forEach(market -> market.sources.remove(keyId));
+        sessions.endSessions(session -> session.key.id() == keyId, SessionEndReason.KEY_REVOKED);
+    }
+
+    private void setMarket(MarketParameters parameters) {
+        checkRanges(parameters);
+        checkTiers(parameters.tiers);
+        require(parameters.symbol.matches("[!-~]+") && state.markets.values().stream()
+                        .noneMatch(other -> other.id != parameters.marketId && other.parameters.symbol.equals(parameters.symbol)),
+                ResultCode.INVALID_PARAMETER);
+        BigInteger[] unitAndRemainder = multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));
+        require(unitAndRemainder[1].signum() == 0, ResultCode.INVALID_PARAMETER);
+        BigInteger largestPrice = BigInteger.valueOf(MAX_NOTIONAL / parameters.maxPositionLots).divide(unitAndRemainder[0]);
+        long largestPriceTicks = Arithmetic.clampToRange(largestPrice, 0, Integer.MAX_VALUE);
+
+        Market market = state.markets.get(parameters.marketId);
+        if (market == null) {
+            long maxPriceTicks = parameters.maxPriceTicks == 0 ? largestPriceTicks : parameters.maxPriceTicks;
+            checkRange(maxPriceTicks, 1, largestPriceTicks);
+            market = new Market(parameters, unitAndRemainder[0].longValueExact(), maxPriceTicks);
+            state.markets.put(market.id, market);
+            pricing.startFundingInterval(market);
+        } else {
+            MarketParameters previous = market.parameters;
+            require(parameters.tickSizeNanos == previous.tickSizeNanos
+                            && parameters.lotSizeNanos == previous.lotSizeNanos
+                            && (parameters.maxPriceTicks == 0 || parameters.maxPriceTicks == market.maxPriceTicks)
+                            && market.maxPriceTicks <= largestPriceTicks,
+                    ResultCode.INVALID_PARAMETER);
+            market.parameters = parameters;
+            if (parameters.fundingIntervalMs != previous.fundingIntervalMs) {
+                pricing.startFundingInterval(market);
+            }
+        }
+        state.isScanRequested = true;
+    }
+
+    private static void checkRanges(MarketParameters parameters) {
+        checkRange(parameters.marketId, 1, 256);
+        checkRange(parameters.tickSizeNanos, 1, Long.MAX_VALUE);
+        checkRange(parameters.lotSizeNanos, 1, Long.MAX_VALUE);
+        checkRange(parameters.maxOrderLots, 1, parameters.maxPositionLots);
+        checkRange(parameters.maxPositionLots, 1, Integer.MAX_VALUE);
+        checkRange(parameters.takerFeePpm, 0, 10_000);
+        checkRange(parameters.makerFeePpm, -parameters.takerFeePpm, 10_000);
+        checkRange(parameters.priceBandPpm, 0, Arithmetic.MILLION);
+        checkRange(parameters.liquidationSlippagePpm, 0, Arithmetic.MILLION);
+        checkRange(parameters.liquidationPenaltyPpm, 0, 50_000);
+        checkRange(parameters.maxFundingRatePpm, 0, 50_000);
+        checkRange(parameters.maxBasisPpm, 0, 50_000);
+        if (parameters.fundingIntervalMs != 0) {
+            checkRange(parameters.fundingIntervalMs, 1000, 28_800_000);
+        }
+        checkRange(parameters.indexTimeoutMs, 0, DAY_MS);
+        checkRange(parameters.minSourceCount, 0, 16);
+        checkRange(parameters.impactNotional, 0, MAX_NOTIONAL);
+        checkRange(parameters.maxOpenInterestLots, 0, Long.MAX_VALUE);
+    }
+
+    private static void checkTiers(List<MarketParameters.Tier> tiers) {
+        checkRange(tiers.size(), 1, 8);
+        checkRange(tiers.getFirst().minNotional(), 0, 0);
+        var previous = new MarketParameters.Tier(-1, 1000);
+        for (MarketParameters.Tier tier : tiers) {
+            checkRange(tier.minNotional(), previous.minNotional() + 1, MAX_NOTIONAL);
+            checkRange(tier.initialMarginPpm(), previous.initialMarginPpm(), Arithmetic.MILLION);
+            previous = tier;
+        }
+    }
+
+    private static void checkRange(long value, long minimum, long maximum) {
+        require(Arithmetic.isInRange(value, minimum, maximum), ResultCode.INVALID_PARAMETER);
+    }
+}

@@ -1,0 +1,84 @@
+package com.lucerna.exchange.reference.model;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/** All state of the naive engine. */
+final class ExchangeState {
+    static final int MAX_ID = (1 << 22) - 1;
+    static final long BALANCE_LIMIT = 1L << 59;
+
+    /** An API key. {@code scopes} holds the raw bits of the {@code Scopes} set. */
+    record Key(int id, Account account, byte scopes) {}
+
+    /** Names a timer: a dead-man switch of an account and a market, or the disconnect timer of a session. */
+    record TimerId(boolean isDisconnect, int ownerId, int marketId) {}
+
+    final NavigableMap<Integer, Account> accounts = new TreeMap<>();
+    final NavigableMap<Integer, Market> markets = new TreeMap<>();
+    final NavigableMap<Integer, Key> keys = new TreeMap<>();
+    final Set<Integer> revokedKeyIds = new TreeSet<>();
+    final List<Session> sessions = new ArrayList<>();
+    final NavigableMap<Long, Order> openOrders = new TreeMap<>();
+    final Deque<Order> closedOrders = new ArrayDeque<>();
+    final Map<TimerId, Long> timerDeadlinesMs = new HashMap<>();
+    final Account fund = ensureAccount(Limits.INSURANCE_ACCOUNT_ID);
+    final Account feeAccount = ensureAccount(Limits.FEE_ACCOUNT_ID);
+
+    long position;
+    long nowMs;
+    long lastOrderId;
+    long adminSequence;
+    long depositCursor;
+    long depositedTotal;
+    long withdrawnTotal;
+    long disconnectGraceMs = 750;
+    long epochAnchorTimeMs;
+    long epochLengthMs;
+    long fillCount;
+    long liquidationCount;
+    long bankruptcyCount;
+    long deleverageCount;
+    boolean areWithdrawalsPaused;
+    boolean isScanRequested;
+
+    Account ensureAccount(int accountId) {
+        return accounts.computeIfAbsent(accountId, Account::new);
+    }
+
+    Account getAccount(int accountId) {
+        return Optional.ofNullable(accounts.get(accountId)).orElseThrow(() -> new Rejection(ResultCode.UNKNOWN_ACCOUNT));
+    }
+
+    Market getMarket(int marketId) {
+        return Optional.ofNullable(markets.get(marketId)).orElseThrow(() -> new Rejection(ResultCode.UNKNOWN_MARKET));
+    }
+
+    /** Returns that market, or all markets for {@code marketId} 0. */
+    List<Market> selectMarkets(int marketId) {
+        return marketId == 0 ? List.copyOf(markets.values()) : List.of(getMarket(marketId));
+    }
+
+    /** Returns the account's known order with {@code orderId}, or with {@code clientOrderId} if the id is 0. */
+    Optional<Order> findKnownOrder(Account account, long orderId, String clientOrderId) {
+        if (orderId == 0) {
+            return Optional.ofNullable(account.ordersByClientId.get(clientOrderId));
+        }
+        return Optional.ofNullable(account.openOrders.get(orderId))
+                .or(() -> account.ordersByClientId.values().stream().filter(order -> order.id == orderId).findAny());
+    }
+
+    long computeOpenInterestLots(Market market) {
+        return accounts.values().stream().mapToLong(account -> Math.max(0, account.getPosition(market).lots)).sum();
+    }
+}

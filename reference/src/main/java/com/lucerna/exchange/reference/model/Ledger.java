@@ -1,0 +1,114 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
+import java.math.BigInteger;
+import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import java.util.Map;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.util.TreeMap;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/** Moves money: deposits, withdrawals, fills, funding payments and insurance. */
+final class Ledger {
+    private final ExchangeState state;
+    private final EventWriter events;
+
+    Ledger(ExchangeState state, EventWriter events) {
+        this.state = state;
+        this.events = events;
+    }
+
+    void creditDeposit(DepositInputDecoder deposit) {
+        if (deposit.depositNumber() != state.depositCursor + 1) {
+            return;
+        }
+        state.depositCursor++;
+        long amount = deposit.amount();
+        if (!Arithmetic.isInRange(amount, 1, ExchangeState.BALANCE_LIMIT - state.depositedTotal)) {
+            return;
+        }
+        Account account = Arithmetic.isInRange(deposit.accountId(), 0, ExchangeState.MAX_ID)
+                ? state.ensureAccount(deposit.accountId())
+                : state.fund;
+        state.depositedTotal += amount;
+        account.depositedTotal += amount;
+        state.isScanRequested |= account.isLiquidating;
+        changeBalance(account, 0, BalanceReason.DEPOSIT, amount);
+    }
+
+    Outcome withdrawCash(Account account, long amount) {
+        require(!state.areWithdrawalsPaused, ResultCode.WITHDRAWALS_PAUSED);
+        require(amount > 0, ResultCode.INVALID_AMOUNT);
+        require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
+        require(account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
+                ResultCode.MARKET_MODE);
+        require(amount <= Math.min(account.computeWithdrawable(), state.depositedTotal - state.withdrawnTotal),
+                ResultCode.INSUFFICIENT_FUNDS);
+        state.withdrawnTotal += amount;
+        account.withdrawnTotal += amount;
+        changeBalance(account, 0, BalanceReason.WITHDRAWAL, -amount);
+        return Outcome.createFromCode(ResultCode.OK, account.withdrawnTotal);
+    }
+
+    void settleFunding(Account account, Position position) {
+        Market market = position.market;
+        long payment = position.computeFundingPayment();
+        market.fundingDust += multiply(payment, Arithmetic.BILLION).subtract(position.computeExactFunding()).longValueExact();
+        state.fund.addCash(market.fundingDust / Arithmetic.BILLION);
+        market.fundingDust %= Arithmetic.BILLION;
+        position.fundingIndex = market.fundingIndex;
+        changeBalance(account, market.id, BalanceReason.FUNDING, -payment);
+    }
+
+    void applyFill(EventWriter.Fill fill) {
+        Account account = fill.account();
+        Position position = account.getPosition(fill.market());
+        settleFunding(account, position);
+        long previousLots = position.lots;
+        Side previousSide = position.getSide();
+        long realizedPnl = position.applyFill(fill.side(), fill.priceTicks(), fill.lots());
+        if (Long.signum(position.lots) != Long.signum(previousLots)) {
+            fill.market().getDeleverageQueue(previousSide).remove(account.id);
+        }
+        account.addCash(realizedPnl - fill.fee());
+        (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());
+        events.emitFillEvent(fill, realizedPnl);
+    }
+
+    /** Pays as much of {@code maxAmount} as the fund holds and the account's equity is below zero. */
+    void payInsurance(Account account, int marketId, long maxAmount) {
+        long amount = Math.max(0, Math.min(Math.min(maxAmount, state.fund.cash), -account.computeEquity()));
+        state.fund.addCash(-amount);
+        changeBalance(account, marketId, BalanceReason.INSURANCE, amount);
+    }
+
+    private void changeBalance(Account account, int marketId, BalanceReason reason, long amount) {
+        if (amount != 0) {
+            account.addCash(amount);
+            events.emitBalanceEvent(account, marketId, reason, amount);
+        }
+    }
+
+    /** Throws {@link IllegalStateException} unless money is conserved, longs equal shorts and the fund is not negative. */
+    void checkInvariants() {
+        BigInteger surplus = multiply(state.withdrawnTotal - state.depositedTotal, Arithmetic.BILLION);
+        Map<Integer, Long> netLots = new TreeMap<>();
+        for (Account account : state.accounts.values()) {
+            surplus = surplus.add(multiply(account.cash, Arithmetic.BILLION));
+            for (Position position : account.getNonzeroPositions()) {
+                surplus = surplus.subtract(multiply(position.cost, Arithmetic.BILLION)).subtract(position.computeExactFunding());
+                netLots.merge(position.market.id, position.lots, Long::sum);
+            }
+        }
+        for (Market market : state.markets.values()) {
+            surplus = surplus.add(BigInteger.valueOf(market.fundingDust));
+        }
+        if (surplus.signum() != 0 || state.fund.cash < 0 || netLots.values().stream().anyMatch(lots -> lots != 0)) {
+            throw new IllegalStateException("ledger invariant violated: surplusNanoUnits=" + surplus + " fundCash="
+                    + state.fund.cash + " netLotsByMarket=" + netLots);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package com.lucerna.exchange.reference.model;
+
+import java.util.ArrayList;
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import java.util.TreeMap;
+/** Executes orders against the book, step by step. */
+final class Matching {
+    private static final int MAX_STEPS = 512;
+
+    /** What one step does: it removes the maker order, stops the taker, both, or trades {@code lots}. */
+    record Step(@Nullable OrderReason removeReason, @Nullable OrderReason stopReason, long lots) {
+        static Step createRemoval(OrderReason reason) {
+            return new Step(reason, null, 0);
+        }
+    }
+
+    private final ExchangeState state;
+    private final EventWriter events;
+    private final OrderRegistry registry;
+    private final Ledger ledger;
+
+    Matching(ExchangeState state, EventWriter events, OrderRegistry registry, Ledger ledger) {
+        this.state = state;
+        this.events = events;
+        this.registry = registry;
+        this.ledger = ledger;
+    }
+
+    /**
+     * Matches {@code order}, which is not in the book, then rests or closes it.
+     *
+     * @param listedPriceTicks the price at which the feed still shows the order, or 0
+     * @return the number of steps
+     */
+    int executeOrder(Order order, OrderReason restReason, long listedPriceTicks) {
+        List<Account> tradedAccounts = new ArrayList<>();
+        OrderReason stopReason = null;
+        int stepCount = 0;
+        while (stopReason == null && order.getRemainingLots() > 0) {
+            Optional<Order> reachedOrder = order.market.findReachedOrders(order.side, order.priceTicks).findFirst();
+            if (reachedOrder.isEmpty()) {
+                break;
+            }
+            if (stepCount == MAX_STEPS) {
+                stopReason = OrderReason.MATCH_LIMIT;
+                break;
+            }
+            stepCount++;
+            Order maker = reachedOrder.get();
+            Step step = planStep(order, order.account, order.getRemainingLots(), maker, maker.account, maker.getRemainingLots());
+            stopReason = step.stopReason();
+            if (step.removeReason() != null) {
+                registry.removeOrder(maker, step.removeReason());
+            } else if (step.lots() > 0) {
+                recordFill(order, maker.priceTicks, step.lots());
+                executeTrade(maker, new EventWriter.Fill(order.account, order.market, order.side, FillKind.TAKER, order.id,
+                        maker.priceTicks, step.lots(), computeTakerFee(maker, step.lots())));
+                tradedAccounts.add(maker.account);
+            }
+        }
+        finishOrder(order, stopReason, restReason, listedPriceTicks);
+        tradedAccounts.add(order.account);
+        tradedAccounts.forEach(account -> registry.trimReduceOnlyOrders(account, order.market));
+        return stepCount;
+    }
+
+    private void finishOrder(Order order, @Nullable OrderReason stopReason, OrderReason restReason, long listedPriceTicks) {
+        if (stopReason == null && order.getRemainingLots() > 0 && order.canRest()) {
+            order.status = OrderStatus.OPEN;
+            events.emitBookEvent(order, BookAction.ADD, order.priceTicks);
+            order.priority = order.market.sequence;
+            order.market.getBook(order.side).add(order);
+            events.emitOrderEvent(order, restReason);
+            return;
+        }
+        if (listedPriceTicks != 0) {
+            events.emitBookEvent(order, BookAction.REMOVE, listedPriceTicks);
+        }
+        if (order.getRemainingLots() == 0) {
+            registry.closeOrder(order, OrderStatus.FILLED, OrderReason.TRADED);
+        } else {
+            registry.closeOrder(order, OrderStatus.CANCELLED, stopReason == null ? OrderReason.UNFILLED_REMAINDER : stopReason);
+        }
+    }
+
+    /** Runs the steps on copies of the accounts, and returns whether they fill {@code quantityLots}. */
+    boolean canFillWhole(Order order, long priceTicks, long quantityLots) {
+        Map<Integer, Account> makerCopies = new TreeMap<>();
+        Account takerCopy = order.account;
+        long remainingLots = quantityLots;
+        int stepCount = 0;
+        for (Order maker : order.market.findReachedOrders(order.side, priceTicks).toList()) {
+            long makerLots = maker.getRemainingLots();
+            while (makerLots > 0 && remainingLots > 0) {
+                Account makerCopy = makerCopies.getOrDefault(maker.account.id, maker.account);
+                Step step = planStep(order, takerCopy, remainingLots, maker, makerCopy, makerLots);
+                if (++stepCount > MAX_STEPS || step.stopReason() != null) {
+                    return false;
+                }
+                if (step.removeReason() != null) {
+                    break;
+                }
+                long lots = step.lots();
+                makerCopies.put(maker.account.id, makerCopy.simulateFill(
+                        order.market, maker.side, maker.priceTicks, lots, computeMakerFee(maker, lots, false)));
+                takerCopy = takerCopy.simulateFill(order.market, order.side, maker.priceTicks, lots, computeTakerFee(maker, lots));
+                makerLots -= lots;
+                remainingLots -= lots;
+            }
+        }
+        return remainingLots == 0;
+    }
+
+    /** Decides one step without changing anything. A {@code taker} with a liquidating account is a liquidation order. */
+    Step planStep(Order taker, Account takerAccount, long takerLots, Order maker, Account makerAccount, long makerLots) {
+        Optional<OrderReason> lapseReason = registry.findLapseReason(maker);
+        if (lapseReason.isPresent()) {
+            return Step.createRemoval(lapseReason.get());
+        }
+        if (makerAccount.id == takerAccount.id) {
+            return new Step(
+                    taker.selfTrade == SelfTradeMode.CANCEL_TAKER ? null : OrderReason.SELF_TRADE,
+                    taker.selfTrade == SelfTradeMode.CANCEL_MAKER ? null : OrderReason.SELF_TRADE,
+                    0);
+        }
+        long lots = Math.min(takerLots, makerLots);
+        if (maker.isReduceOnly) {
+            lots = Math.min(lots, makerAccount.getPosition(maker.market).getReducibleLots(maker.side));
+        }
+        if (lots == 0) {
+            return Step.createRemoval(OrderReason.REDUCE_ONLY);
+        }
+        boolean isLiquidation = taker.account.isLiquidating;
+        if (!isFillAllowed(makerAccount, maker, maker.priceTicks, lots, computeMakerFee(maker, lots, isLiquidation))) {
+            return Step.createRemoval(OrderReason.MARGIN);
+        }
+        if (!isLiquidation && !isFillAllowed(takerAccount, taker, maker.priceTicks, lots, computeTakerFee(maker, lots))) {
+            return new Step(null, OrderReason.MARGIN, 0);
+        }
+        return new Step(null, null, lots);
+    }
+
+    private static boolean isFillAllowed(Account account, Order order, long priceTicks, long lots, long fee) {
+        Market market = order.market;
+        Account filled = account.simulateFill(market, order.side, priceTicks, lots, fee);
+        long equity = filled.computeEquity();
+        long maintenanceMargin = filled.computeMaintenanceMargin();
+        if (lots <= account.getPosition(market).getReducibleLots(order.side)) {
+            return equity >= 0
+                    && equity - maintenanceMargin >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
+        }
+        return Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
+                && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;
+    }
+
+    void executeTrade(Order maker, EventWriter.Fill takerFill) {
+        long lots = takerFill.lots();
+        recordFill(maker, maker.priceTicks, lots);
+        state.fillCount++;
+        maker.market.lastPriceTicks = maker.priceTicks;
+        events.emitTradeEvent(takerFill, maker.id, maker.getRemainingLots());
+        ledger.applyFill(new EventWriter.Fill(maker.account, maker.market, maker.side, FillKind.MAKER, maker.id,
+                maker.priceTicks, lots, computeMakerFee(maker, lots, takerFill.kind() == FillKind.LIQUIDATION)));
+        if (maker.getRemainingLots() == 0) {
+            maker.market.getBook(maker.side).remove(maker);
+            registry.closeOrder(maker, OrderStatus.FILLED, OrderReason.TRADED);
+        } else {
+            events.emitOrderEvent(maker, OrderReason.TRADED);
+        }
+        ledger.applyFill(takerFill);
+    }
+
+    private static void recordFill(Order order, long priceTicks, long lots) {
+        order.filledLots += lots;
+        order.filledNotional = Math.addExact(order.filledNotional, order.market.computeNotional(priceTicks, lots));
+    }
+
+    private static long computeMakerFee(Order maker, long lots, boolean isLiquidation) {
+        long fee = Arithmetic.applyPpmCeil(maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.makerFeePpm);
+        return isLiquidation ? Math.max(0, fee) : fee;
+    }
+
+    private static long computeTakerFee(Order maker, long lots) {
+        return Arithmetic.applyPpmCeil(maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.takerFeePpm);
+    }
+}

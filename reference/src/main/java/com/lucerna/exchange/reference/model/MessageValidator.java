@@ -1,0 +1,98 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import java.util.Arrays;
+import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import org.agrona.DirectBuffer;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.GroupSizeEncodingDecoder;
+import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
+import org.jspecify.annotations.Nullable;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
+/** Decides whether a message is well formed, by decoding it from a bounds-checked copy. */
+final class MessageValidator {
+    private static final int DEFINED_ORDER_FLAGS = 0b111;
+    private static final int DEFINED_SCOPES = 0b11111;
+    private static final int NULL_ENUM_VALUE = 0xFF;
+
+    private MessageValidator() {}
+
+    /** Returns a decoder at the start of the message, or null unless the message is well formed. */
+    static @Nullable MessageDecoderFlyweight decodeWellFormed(EncodedMessage message) {
+        if (message.getLength() < Messages.HEADER_BYTES) {
+            return null;
+        }
+        MessageDecoderFlyweight decoder = message.createDecoder();
+        DirectBuffer buffer = message.getBuffer();
+        if (decoder == null
+                || Messages.getSchemaId(buffer, 0) != decoder.sbeSchemaId()
+                || Messages.getVersion(buffer, 0) != decoder.sbeSchemaVersion()
+                || Messages.getBlockLength(buffer, 0) != decoder.sbeBlockLength()) {
+            return null;
+        }
+        try {
+            int tailOffset = Messages.HEADER_BYTES + decoder.sbeBlockLength();
+            boolean isWellFormed = tailOffset + measureTail(decoder, buffer, tailOffset) == message.getLength() && hasDefinedValues(decoder);
+            return isWellFormed ? decoder : null;
+        } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
+            // The generated decoders throw these for a truncated message and for an undefined enum value.
+            return null;
+        }
+    }
+
+    /** Returns the declared length of the group or variable-length field after the block, or -1 for a wrong group. */
+    private static int measureTail(MessageDecoderFlyweight decoder, DirectBuffer buffer, int offset) {
+        return switch (decoder) {
+            case PlaceOrderDecoder _, PlaceConditionalOrderDecoder _, CancelOrderDecoder _, AmendOrderDecoder _, OrderQueryDecoder _ ->
+                1 + Byte.toUnsignedInt(buffer.getByte(offset));
+            case AdministerDecoder _, RequestsInputDecoder _, OrdersQueryDecoder _, BookQueryDecoder _ ->
+                Short.BYTES + MessageList.getMessageLength(buffer, offset);
+            case ReportPricesDecoder _ -> measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
+            case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDecoder.sbeBlockLength());
+            default -> 0;
+        };
+    }
+
+    private static int measureGroup(DirectBuffer buffer, int offset, int blockLength) {
+        GroupSizeEncodingDecoder group = new GroupSizeEncodingDecoder().wrap(buffer, offset);
+        return group.blockLength() == blockLength ? group.encodedLength() + blockLength * group.numInGroup() : -1;
+    }
+
+    private static boolean hasDefinedValues(MessageDecoderFlyweight decoder) {
+        return switch (decoder) {
+            case PlaceOrderDecoder order ->
+                (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
+                        && areDefined(order.side().value(), order.timeInForce().value(), order.selfTrade().value());
+            case PlaceConditionalOrderDecoder order ->
+                (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
+                        && areDefined(order.side().value(), order.timeInForce().value(), order.selfTrade().value(), order.triggerKind().value());
+            case MassCancelDecoder command -> areDefined(command.side().value());
+            case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
+            case SetMarketModeDecoder command -> areDefined(command.mode().value());
+            case SetWithdrawalsPausedDecoder command -> areDefined(command.isPaused().value());
+            case LoginInputDecoder input -> areDefined(input.cancelOnDisconnect().value());
+            case DisconnectInputDecoder input -> areDefined(input.isCleanLogout().value());
+            default -> true;
+        };
+    }
+
+    private static boolean areDefined(int... enumValues) {
+        return Arrays.stream(enumValues).noneMatch(value -> value == NULL_ENUM_VALUE);
+    }
+}

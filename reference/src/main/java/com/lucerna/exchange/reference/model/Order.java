@@ -1,0 +1,75 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+/** An order, from its validation until it is forgotten. */
+final class Order {
+    final Account account;
+    final Market market;
+    final Side side;
+
+    long id;
+    TimeInForce timeInForce = TimeInForce.IOC;
+    SelfTradeMode selfTrade = SelfTradeMode.CANCEL_MAKER;
+    TriggerKind triggerKind = TriggerKind.NONE;
+    OrderStatus status = OrderStatus.NONE;
+    String clientOrderId = "";
+    boolean isPostOnly;
+    boolean isReduceOnly;
+    boolean isMarket;
+    boolean isVoided;
+    long priceTicks;
+    long quantityLots;
+    long filledLots;
+    long filledNotional;
+    long triggerPriceTicks;
+    long expireTimeMs;
+    long createTimeMs;
+    long closeTimeMs;
+    long priority;
+
+    Order(Account account, Market market, Side side) {
+        this.account = account;
+        this.market = market;
+        this.side = side;
+    }
+
+    long getRemainingLots() {
+        return quantityLots - filledLots;
+    }
+
+    boolean isOpen() {
+        return status == OrderStatus.OPEN || status == OrderStatus.UNTRIGGERED;
+    }
+
+    /** Returns whether the order is open and not voided. */
+    boolean isActive() {
+        return isOpen() && !isVoided;
+    }
+
+    boolean isExpired(long nowMs) {
+        return timeInForce == TimeInForce.GTD && expireTimeMs <= nowMs;
+    }
+
+    boolean canRest() {
+        return !isMarket && (timeInForce == TimeInForce.GTC || timeInForce == TimeInForce.GTD);
+    }
+
+    boolean isTriggerReached() {
+        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE
+                ? market.markTicks >= triggerPriceTicks
+                : market.markTicks <= triggerPriceTicks;
+    }
+
+    OrderStatus getVisibleStatus() {
+        return isVoided ? OrderStatus.CANCELLED : status;
+    }
+
+    void encodeFlags(OrderFlagsEncoder flags) {
+        flags.clear().postOnly(isPostOnly).reduceOnly(isReduceOnly).market(isMarket);
+    }
+}

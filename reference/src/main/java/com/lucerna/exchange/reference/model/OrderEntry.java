@@ -1,0 +1,218 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import java.util.Comparator;
+import java.util.List;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import java.util.Optional;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/** Validates and runs the commands that place, amend and cancel orders, and fires triggers. */
+final class OrderEntry {
+    private static final int MAX_OPEN_ORDERS = 1 << 28;
+    private static final int MAX_RESTING_REDUCE_ONLY_ORDERS = 32;
+    private static final int TRIGGER_BUDGET = 2048;
+    private static final int TRIGGER_COST = 16;
+    private static final int STEP_COST = 8;
+
+    private final ExchangeState state;
+    private final EventWriter events;
+    private final OrderRegistry registry;
+    private final Matching matching;
+
+    OrderEntry(ExchangeState state, EventWriter events, OrderRegistry registry, Matching matching) {
+        this.state = state;
+        this.events = events;
+        this.registry = registry;
+        this.matching = matching;
+    }
+
+    Outcome placeOrder(Account account, OrderRequest request) {
+        boolean isImmediate = request.timeInForce == TimeInForce.IOC || request.timeInForce == TimeInForce.FOK;
+        require(!request.isPostOnly || !(request.isMarket || isImmediate), ResultCode.MALFORMED);
+        require(request.clientOrderId.matches("[!-~]{0,36}"), ResultCode.INVALID_CLIENT_ORDER_ID);
+        Order duplicate = account.ordersByClientId.get(request.clientOrderId);
+        if (duplicate != null) {
+            return Outcome.describeOrder(ResultCode.DUPLICATE_CLIENT_ORDER_ID, duplicate);
+        }
+        Order order = createOrder(account, state.getMarket(request.marketId), request);
+        validateOrder(order);
+        if (order.triggerKind == TriggerKind.NONE) {
+            admitOrder(order);
+            registry.registerOrder(order);
+            matching.executeOrder(order, OrderReason.PLACED, 0);
+        } else {
+            registry.registerOrder(order);
+            order.status = OrderStatus.UNTRIGGERED;
+            events.emitOrderEvent(order, OrderReason.PLACED);
+        }
+        return Outcome.describeOrder(ResultCode.OK, order);
+    }
+
+    private static Order createOrder(Account account, Market market, OrderRequest request) {
+        var order = new Order(account, market, request.side);
+        order.timeInForce = request.timeInForce;
+        order.selfTrade = request.selfTrade;
+        order.triggerKind = request.triggerKind;
+        order.clientOrderId = request.clientOrderId;
+        order.isPostOnly = request.isPostOnly;
+        order.isReduceOnly = request.isReduceOnly;
+        order.isMarket = request.isMarket;
+        order.priceTicks = request.isMarket ? 0 : request.priceTicks;
+        order.quantityLots = request.quantityLots;
+        order.triggerPriceTicks = request.triggerPriceTicks;
+        order.expireTimeMs = request.expireTimeMs;
+        return order;
+    }
+
+    /** Checks 5 to 12. */
+    private void validateOrder(Order order) {
+        Market market = order.market;
+        Account account = order.account;
+        boolean hasTrigger = order.triggerKind != TriggerKind.NONE;
+        require(market.mode == MarketMode.OPEN || (market.mode == MarketMode.POST_ONLY && order.isPostOnly), ResultCode.MARKET_MODE);
+        require(Arithmetic.isInRange(order.quantityLots, 1, market.parameters.maxOrderLots), ResultCode.INVALID_QUANTITY);
+        require(order.isMarket || market.isValidPrice(order.priceTicks), ResultCode.INVALID_PRICE);
+        require(order.timeInForce == TimeInForce.GTD ? order.expireTimeMs > state.nowMs : order.expireTimeMs == 0, ResultCode.INVALID_EXPIRY);
+        require(market.markTicks != 0, ResultCode.NO_MARK_PRICE);
+        require(hasTrigger ? market.isValidPrice(order.triggerPriceTicks) && !order.isTriggerReached() : order.triggerPriceTicks == 0,
+                ResultCode.INVALID_TRIGGER);
+        require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
+        if (order.canRest() || hasTrigger) {
+            require(account.openOrders.size() < account.maxOpenOrders && state.openOrders.size() < MAX_OPEN_ORDERS, ResultCode.LIMIT_EXCEEDED);
+        }
+        require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
+    }
+
+    /** Runs the entry checks, and then gives the order its effective price and quantity. */
+    private void admitOrder(Order order) {
+        Market market = order.market;
+        long priceTicks = order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
+        long quantityLots = order.quantityLots;
+        checkPriceBand(order, priceTicks);
+        if (order.isReduceOnly) {
+            quantityLots = Math.min(quantityLots, order.account.getPosition(market).getReducibleLots(order.side));
+            require(quantityLots > 0, ResultCode.REDUCE_ONLY_WOULD_INCREASE);
+            long restingCount = order.account.findRestingOrders(market).filter(resting -> resting.isReduceOnly).count();
+            require(!order.canRest() || restingCount < MAX_RESTING_REDUCE_ONLY_ORDERS, ResultCode.LIMIT_EXCEEDED);
+        }
+        checkAddedRisk(order, priceTicks, quantityLots);
+        require(order.timeInForce != TimeInForce.FOK || matching.canFillWhole(order, priceTicks, quantityLots),
+                ResultCode.FILL_OR_KILL_UNFILLED);
+        order.priceTicks = priceTicks;
+        order.quantityLots = quantityLots;
+    }
+
+    private static void checkPriceBand(Order order, long priceTicks) {
+        long edgeTicks = order.market.computeEdgePrice(order.side, order.market.parameters.priceBandPpm);
+        require(order.side == Side.BUY ? priceTicks <= edgeTicks : priceTicks >= edgeTicks, ResultCode.PRICE_BAND);
+    }
+
+    /** Checks 16 to 18, for an order whose remainder grows by {@code addedLots}, which may be negative. */
+    private void checkAddedRisk(Order order, long priceTicks, long addedLots) {
+        Market market = order.market;
+        Account account = order.account;
+        if (!order.isReduceOnly) {
+            long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
+            long capLots = market.parameters.maxOpenInterestLots;
+            require(exposureLots <= market.parameters.maxPositionLots, ResultCode.LIMIT_EXCEEDED);
+            require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, ResultCode.LIMIT_EXCEEDED);
+        }
+        if (order.isPostOnly || market.mode == MarketMode.POST_ONLY) {
+            require(market.findReachedOrders(order.side, priceTicks).findAny().isEmpty(), ResultCode.POST_ONLY_WOULD_CROSS);
+        }
+        if (!order.isReduceOnly) {
+            long addedMargin = account.computeMarketInitialMargin(market, order.side, addedLots)
+                    - account.computeMarketInitialMargin(market, order.side, 0);
+            require(addedMargin <= 0 || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
+                    ResultCode.INSUFFICIENT_MARGIN);
+        }
+    }
+
+    private Order selectOrder(Account account, long orderId, String clientOrderId) {
+        return state.findKnownOrder(account, orderId, clientOrderId)
+                .filter(order -> order.isActive() && !order.isExpired(state.nowMs))
+                .orElseThrow(() -> new Rejection(ResultCode.ORDER_NOT_OPEN));
+    }
+
+    Outcome cancelOrder(Account account, CancelOrderDecoder command) {
+        Order order = selectOrder(account, command.orderId(), command.clientOrderId());
+        registry.removeOrder(order, OrderReason.CANCEL_REQUESTED);
+        return Outcome.describeOrder(ResultCode.OK, order);
+    }
+
+    Outcome amendOrder(Account account, AmendOrderDecoder command) {
+        Order order = selectOrder(account, command.orderId(), command.clientOrderId());
+        Market market = order.market;
+        require(order.status == OrderStatus.OPEN, ResultCode.INVALID_TRIGGER);
+        require(market.isAcceptingOrders(), ResultCode.MARKET_MODE);
+        require(Arithmetic.isInRange(command.quantityLots(), 0, market.parameters.maxOrderLots), ResultCode.INVALID_QUANTITY);
+        long priceTicks = command.priceTicks() == 0 ? order.priceTicks : command.priceTicks();
+        long quantityLots = command.quantityLots() == 0 ? order.quantityLots : command.quantityLots();
+        require(market.isValidPrice(priceTicks), ResultCode.INVALID_PRICE);
+        if (order.isReduceOnly) {
+            quantityLots = Math.min(quantityLots, order.filledLots + account.getPosition(market).getReducibleLots(order.side));
+        }
+        if (quantityLots <= order.filledLots) {
+            registry.removeOrder(order, OrderReason.AMENDED);
+        } else if (priceTicks == order.priceTicks && quantityLots <= order.quantityLots) {
+            registry.shrinkOrder(order, quantityLots, OrderReason.AMENDED);
+        } else {
+            checkPriceBand(order, priceTicks);
+            checkAddedRisk(order, priceTicks, quantityLots - order.quantityLots);
+            long listedPriceTicks = order.priceTicks;
+            market.getBook(order.side).remove(order);
+            order.priceTicks = priceTicks;
+            order.quantityLots = quantityLots;
+            matching.executeOrder(order, OrderReason.AMENDED, listedPriceTicks);
+        }
+        return Outcome.describeOrder(ResultCode.OK, order);
+    }
+
+    Outcome massCancelOrders(Account account, MassCancelDecoder command) {
+        state.selectMarkets(command.marketId());
+        return Outcome.createFromCode(ResultCode.OK, registry.voidOrders(account, command.marketId(), command.side(), OrderReason.MASS_CANCEL));
+    }
+
+    /** Returns the orders whose trigger is due, in firing order. */
+    List<Order> findDueTriggers() {
+        return state.openOrders.values().stream()
+                .filter(order -> order.status == OrderStatus.UNTRIGGERED && order.market.isLive(state.nowMs) && order.isTriggerReached())
+                .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
+                        .thenComparing(order -> order.triggerKind)
+                        .thenComparingLong(order -> -Math.abs(order.market.markTicks - order.triggerPriceTicks)))
+                .toList();
+    }
+
+    void fireTriggers() {
+        int budget = TRIGGER_BUDGET;
+        for (Order order : findDueTriggers()) {
+            if (budget > 0) {
+                budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
+            }
+        }
+    }
+
+    private int fireTrigger(Order order) {
+        Optional<OrderReason> lapseReason = registry.findLapseReason(order);
+        if (lapseReason.isPresent()) {
+            registry.removeOrder(order, lapseReason.get());
+            return 0;
+        }
+        try {
+            admitOrder(order);
+        } catch (Rejection _) {
+            registry.removeOrder(order, OrderReason.TRIGGER_REJECTED);
+            return 0;
+        }
+        return matching.executeOrder(order, OrderReason.TRIGGERED, 0);
+    }
+}

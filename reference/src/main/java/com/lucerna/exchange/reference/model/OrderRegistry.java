@@ -1,0 +1,141 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import java.util.stream.Stream;
+/** Registers, voids, trims, closes and forgets orders. */
+final class OrderRegistry {
+    private static final int MAX_CLOSED_ORDERS = 1 << 20;
+    private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
+    private static final int FORGET_SLICE_SIZE = 1024;
+    private static final int REMOVAL_SLICE_SIZE = 512;
+
+    private final ExchangeState state;
+    private final EventWriter events;
+
+    OrderRegistry(ExchangeState state, EventWriter events) {
+        this.state = state;
+        this.events = events;
+    }
+
+    void registerOrder(Order order) {
+        order.id = ++state.lastOrderId;
+        order.createTimeMs = state.nowMs;
+        order.account.getPosition(order.market);
+        state.openOrders.put(order.id, order);
+        order.account.openOrders.put(order.id, order);
+        if (!order.clientOrderId.isEmpty()) {
+            order.account.ordersByClientId.put(order.clientOrderId, order);
+        }
+    }
+
+    /** Closes an order that is not in the book, and emits its last event. */
+    void closeOrder(Order order, OrderStatus status, OrderReason reason) {
+        order.status = status;
+        order.closeTimeMs = state.nowMs;
+        state.openOrders.remove(order.id);
+        order.account.openOrders.remove(order.id);
+        if (!order.clientOrderId.isEmpty()) {
+            state.closedOrders.addLast(order);
+            if (state.closedOrders.size() > MAX_CLOSED_ORDERS) {
+                forgetOldestOrder();
+            }
+        }
+        events.emitOrderEvent(order, reason);
+    }
+
+    void removeOrder(Order order, OrderReason reason) {
+        if (order.status == OrderStatus.OPEN) {
+            order.market.getBook(order.side).remove(order);
+            events.emitBookEvent(order, BookAction.REMOVE, order.priceTicks);
+        }
+        closeOrder(order, OrderStatus.CANCELLED, reason);
+    }
+
+    /** Returns why an open order can no longer trade, if it is voided or expired. */
+    Optional<OrderReason> findLapseReason(Order order) {
+        if (order.isVoided) {
+            return Optional.ofNullable(order.account.getPosition(order.market).voidReasons.get(order.side));
+        }
+        return order.isExpired(state.nowMs) ? Optional.of(OrderReason.EXPIRED) : Optional.empty();
+    }
+
+    /** Voids the account's orders in {@code marketId} (0 for all), and returns their number. */
+    int voidOrders(Account account, int marketId, SideFilter sides, OrderReason reason) {
+        List<Order> orders = account.openOrders.values().stream()
+                .filter(order -> !order.isVoided && (marketId == 0 || order.market.id == marketId))
+                .filter(order -> sides == SideFilter.BOTH || (sides == SideFilter.BUY) == (order.side == Side.BUY))
+                .toList();
+        for (Order order : orders) {
+            order.isVoided = true;
+            account.getPosition(order.market).voidReasons.put(order.side, reason);
+        }
+        return orders.size();
+    }
+
+    void shrinkOrder(Order order, long quantityLots, OrderReason reason) {
+        order.quantityLots = quantityLots;
+        events.emitBookEvent(order, BookAction.REDUCE, order.priceTicks);
+        events.emitOrderEvent(order, reason);
+    }
+
+    void trimReduceOnlyOrders(Account account, Market market) {
+        for (Side side : List.of(Side.BUY, Side.SELL)) {
+            List<Order> orders = account.findRestingOrders(market)
+                    .filter(order -> order.isReduceOnly && order.side == side)
+                    .sorted(Market.getMatchingOrder(side).reversed())
+                    .toList();
+            long excessLots = orders.stream().mapToLong(Order::getRemainingLots).sum()
+                    - account.getPosition(market).getReducibleLots(side);
+            for (Order order : orders) {
+                long remainingLots = order.getRemainingLots();
+                if (excessLots >= remainingLots) {
+                    removeOrder(order, OrderReason.REDUCE_ONLY);
+                } else if (excessLots > 0) {
+                    shrinkOrder(order, order.quantityLots - excessLots, OrderReason.REDUCE_ONLY);
+                }
+                excessLots -= remainingLots;
+            }
+        }
+    }
+
+    /** Returns the expired and the voided orders, in removal order. */
+    Stream<Order> findLapsedOrders() {
+        Stream<Order> expiredOrders = state.openOrders.values().stream()
+                .filter(order -> order.isExpired(state.nowMs))
+                .sorted(Comparator.comparingLong(order -> order.expireTimeMs));
+        Stream<Order> voidedOrders = state.openOrders.values().stream()
+                .filter(order -> order.isVoided && !order.isExpired(state.nowMs))
+                .sorted(Comparator.<Order>comparingInt(order -> order.account.id)
+                        .thenComparingInt(order -> order.market.id)
+                        .thenComparing(order -> order.side));
+        return Stream.concat(expiredOrders, voidedOrders);
+    }
+
+    void removeLapsedOrders() {
+        for (Order order : findLapsedOrders().limit(REMOVAL_SLICE_SIZE).toList()) {
+            removeOrder(order, findLapseReason(order).orElseThrow());
+        }
+    }
+
+    void forgetClosedOrders() {
+        long dueCount = state.closedOrders.stream()
+                .takeWhile(order -> order.closeTimeMs + CLOSED_ORDER_RETENTION_MS <= state.nowMs)
+                .limit(FORGET_SLICE_SIZE)
+                .count();
+        for (long index = 0; index < dueCount; index++) {
+            forgetOldestOrder();
+        }
+    }
+
+    private void forgetOldestOrder() {
+        Order order = state.closedOrders.removeFirst();
+        order.account.ordersByClientId.remove(order.clientOrderId);
+    }
+}

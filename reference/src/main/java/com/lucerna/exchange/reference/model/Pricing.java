@@ -1,0 +1,146 @@
+package com.lucerna.exchange.reference.model;
+
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Arithmetic.divideTrunc;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/** Derives the index, the mark and the funding rate. */
+final class Pricing {
+    private static final int MAX_REPORT_ENTRIES = 256;
+    private static final int MAX_SOURCES = 16;
+    private static final int MAX_IMPACT_LEVELS = 16;
+    private static final long MAX_PREMIUM_PPB = 100_000_000;
+    private static final long INTEREST_PPB = 100_000;
+    private static final long INTEREST_CLAMP_PPB = 500_000;
+    private static final long RATE_PERIOD_MS = 28_800_000;
+    private static final long MAX_CUMULATIVE_RATE_PPB = 250_000_000;
+
+    private final ExchangeState state;
+    private final EventWriter events;
+
+    Pricing(ExchangeState state, EventWriter events) {
+        this.state = state;
+        this.events = events;
+    }
+
+    Outcome reportPrices(int keyId, ReportPricesDecoder command) {
+        ReportPricesDecoder.PricesDecoder prices = command.prices();
+        require(prices.count() <= MAX_REPORT_ENTRIES, ResultCode.MALFORMED);
+        ResultCode code = ResultCode.OK;
+        int appliedCount = 0;
+        for (ReportPricesDecoder.PricesDecoder entry : prices) {
+            try {
+                Market market = state.getMarket(entry.marketId());
+                require(market.isValidPrice(entry.priceTicks()), ResultCode.INVALID_PRICE);
+                storeSource(market, new Market.Source(keyId, entry.priceTicks(), state.nowMs));
+                updateIndex(market);
+                appliedCount++;
+            } catch (Rejection rejection) {
+                code = code == ResultCode.OK ? rejection.getCode() : code;
+            }
+        }
+        return Outcome.createFromCode(code, appliedCount);
+    }
+
+    private static void storeSource(Market market, Market.Source source) {
+        if (!market.sources.containsKey(source.keyId()) && market.sources.size() == MAX_SOURCES) {
+            Market.Source oldest = Collections.min(market.sources.values(),
+                    Comparator.comparingLong(Market.Source::timeMs).thenComparingInt(Market.Source::keyId));
+            market.sources.remove(oldest.keyId());
+        }
+        market.sources.put(source.keyId(), source);
+    }
+
+    private void updateIndex(Market market) {
+        long[] freshPrices = market.sources.values().stream()
+                .filter(source -> market.isFresh(source.timeMs(), state.nowMs))
+                .mapToLong(Market.Source::priceTicks)
+                .sorted()
+                .toArray();
+        if (freshPrices.length < market.parameters.minSourceCount) {
+            return;
+        }
+        boolean wasFresh = market.hasFreshIndex(state.nowMs);
+        long previousMarkTicks = market.markTicks;
+        market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
+        market.indexTimeMs = state.nowMs;
+        long maxBasisTicks = Arithmetic.applyPpmFloor(market.indexTicks, market.parameters.maxBasisPpm);
+        if (market.mode == MarketMode.OPEN && state.nowMs / 1000 > market.lastSampleSecond) {
+            market.lastSampleSecond = state.nowMs / 1000;
+            sampleBasis(market, maxBasisTicks);
+            if (market.parameters.fundingIntervalMs > 0) {
+                samplePremium(market);
+            }
+        }
+        long basisTicks = Math.clamp(market.basisMilliTicks / 1000, -maxBasisTicks, maxBasisTicks);
+        market.markTicks = market.offsetPrice(market.indexTicks, BigInteger.valueOf(basisTicks));
+        events.emitPriceEvent(market);
+        state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;
+    }
+
+    private static void sampleBasis(Market market, long maxBasisTicks) {
+        long sample = 0;
+        if (!market.getBook(Side.BUY).isEmpty() && !market.getBook(Side.SELL).isEmpty()) {
+            long midMilliTicks = 500 * (market.getBook(Side.BUY).first().priceTicks + market.getBook(Side.SELL).first().priceTicks);
+            sample = Math.clamp(midMilliTicks - 1000 * market.indexTicks, -1000 * maxBasisTicks, 1000 * maxBasisTicks);
+        }
+        market.basisMilliTicks += (sample - market.basisMilliTicks) / 8;
+    }
+
+    private static void samplePremium(Market market) {
+        long premiumTicks = Math.max(0, computeImpactPrice(market, Side.BUY) - market.indexTicks)
+                - Math.max(0, market.indexTicks - computeImpactPrice(market, Side.SELL));
+        BigInteger premiumPpb = divideTrunc(multiply(premiumTicks, Arithmetic.BILLION), market.indexTicks);
+        market.premiumSamplesPpb.add(Arithmetic.clampToRange(premiumPpb, -MAX_PREMIUM_PPB, MAX_PREMIUM_PPB));
+    }
+
+    private static long computeImpactPrice(Market market, Side side) {
+        BigInteger notional = BigInteger.ZERO;
+        for (Map.Entry<Long, Long> level : market.computeLevels(side).entrySet().stream().limit(MAX_IMPACT_LEVELS).toList()) {
+            notional = notional.add(multiply(level.getKey(), level.getValue(), market.unit));
+            if (notional.compareTo(BigInteger.valueOf(market.parameters.impactNotional)) >= 0) {
+                return level.getKey();
+            }
+        }
+        return market.indexTicks;
+    }
+
+    void startFundingInterval(Market market) {
+        long intervalMs = market.parameters.fundingIntervalMs;
+        market.nextFundingTimeMs = intervalMs == 0 ? 0 : (state.nowMs / intervalMs + 1) * intervalMs;
+        market.premiumSamplesPpb.clear();
+    }
+
+    void applyScheduledFunding() {
+        for (Market market : state.markets.values()) {
+            if (market.nextFundingTimeMs == 0 || market.nextFundingTimeMs > state.nowMs) {
+                continue;
+            }
+            if (!market.premiumSamplesPpb.isEmpty() && market.isLive(state.nowMs)) {
+                long premiumPpb = market.premiumSamplesPpb.stream().reduce(0L, Long::sum) / market.premiumSamplesPpb.size();
+                long periodRatePpb = premiumPpb + Math.clamp(INTEREST_PPB - premiumPpb, -INTEREST_CLAMP_PPB, INTEREST_CLAMP_PPB);
+                BigInteger ratePpb = divideTrunc(multiply(periodRatePpb, market.parameters.fundingIntervalMs), RATE_PERIOD_MS);
+                long maxRatePpb = 1000L * market.parameters.maxFundingRatePpm;
+                applyFundingRate(market, Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb));
+            }
+            startFundingInterval(market);
+        }
+    }
+
+    void applyFundingRate(Market market, long ratePpb) {
+        long fundingIndex = Math.addExact(market.fundingIndex, Math.multiplyExact(market.indexTicks, ratePpb));
+        if (market.indexTicks != 0 && Math.abs(fundingIndex) <= market.maxPriceTicks * MAX_CUMULATIVE_RATE_PPB) {
+            market.fundingIndex = fundingIndex;
+            market.fundingRatePpb = ratePpb;
+            events.emitFundingEvent(market);
+            state.isScanRequested = true;
+        }
+    }
+}

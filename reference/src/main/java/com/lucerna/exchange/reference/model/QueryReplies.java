@@ -1,0 +1,279 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
+import java.util.Arrays;
+import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Comparator;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import java.util.function.Function;
+import java.util.List;
+import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.util.stream.Stream;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/** Answers queries. */
+final class QueryReplies {
+    private static final int MAX_ORDER_ROWS = 500;
+    private static final int MAX_BOOK_ROWS = 1000;
+    private static final int ORDERS_CURSOR_BYTES = 11;
+    private static final int BOOK_CURSOR_BYTES = 25;
+    private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
+
+    private final ExchangeState state;
+    private final MessageWriter writer = new MessageWriter();
+
+    QueryReplies(ExchangeState state) {
+        this.state = state;
+    }
+
+    EncodedMessage answerQuery(int accountId, EncodedMessage message, int rulesVersion) {
+        MessageEncoderFlyweight reply;
+        try {
+            reply = switch (MessageValidator.decodeWellFormed(message)) {
+                case AccountQueryDecoder _ -> describeAccount(state.getAccount(accountId));
+                case OrdersQueryDecoder query -> listOrders(accountId, query);
+                case OrderQueryDecoder query -> {
+                    Account account = state.getAccount(accountId);
+                    yield describeOrders(account, state.findKnownOrder(account, query.orderId(), query.clientOrderId()).stream().toList(), new byte[0]);
+                }
+                case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
+                case DepthQueryDecoder query -> describeDepth(state.getMarket(query.marketId()), query.levelCount());
+                case BookQueryDecoder query -> listBook(query);
+                case ExchangeQueryDecoder _ -> describeExchange(rulesVersion);
+                case null, default -> throw new Rejection(ResultCode.MALFORMED);
+            };
+        } catch (Rejection rejection) {
+            reply = writer.begin(new QueryErrorEncoder()).code(rejection.getCode());
+        }
+        return EncodedMessage.copyFromEncoder(reply);
+    }
+
+    private MessageEncoderFlyweight describeAccount(Account account) {
+        AccountReplyEncoder reply = writer.begin(new AccountReplyEncoder())
+                .accountId(account.id)
+                .sequence(account.sequence)
+                .cash(account.cash)
+                .equity(account.computeEquity())
+                .initialMargin(account.computeInitialMargin())
+                .maintenanceMargin(account.computeMaintenanceMargin())
+                .withdrawable(account.computeWithdrawable())
+                .depositedTotal(account.depositedTotal)
+                .withdrawnTotal(account.withdrawnTotal)
+                .openOrderCount((int) account.openOrders.values().stream().filter(Order::isActive).count());
+        List<Position> positions = account.positions.values().stream()
+                .filter(position -> position.lots != 0 || SIDES.stream().anyMatch(side -> account.computeOpenLots(position.market, side) != 0))
+                .toList();
+        AccountReplyEncoder.PositionsEncoder rows = reply.positionsCount(positions.size());
+        for (Position position : positions) {
+            rows.next()
+                    .marketId(position.market.id)
+                    .lots(position.lots)
+                    .cost(position.cost)
+                    .markPriceTicks(position.market.markTicks)
+                    .openBuyLots(account.computeOpenLots(position.market, Side.BUY))
+                    .openSellLots(account.computeOpenLots(position.market, Side.SELL));
+        }
+        return reply;
+    }
+
+    private MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
+        ByteBuffer cursor = allocateCursor(query.cursorLength());
+        query.getCursor(cursor.array(), 0, cursor.capacity());
+        long[] cursorKey = {};
+        if (cursor.capacity() > 0) {
+            require(cursor.capacity() == ORDERS_CURSOR_BYTES, ResultCode.MALFORMED);
+            cursorKey = new long[] {cursor.getChar(), readSide(cursor).value(), cursor.getLong()};
+        }
+        Account account = state.getAccount(accountId);
+        List<Market> markets = state.selectMarkets(query.marketId());
+        int rowLimit = selectRowLimit(query.maxCount(), MAX_ORDER_ROWS);
+        List<Order> orders = selectPage(
+                account.openOrders.values().stream().filter(order -> order.isActive() && markets.contains(order.market)),
+                order -> new long[] {order.market.id, order.side.value(), order.id},
+                cursorKey,
+                rowLimit);
+        if (orders.size() < rowLimit) {
+            return describeOrders(account, orders, new byte[0]);
+        }
+        Order last = orders.getLast();
+        return describeOrders(account, orders,
+                allocateCursor(ORDERS_CURSOR_BYTES).putChar((char) last.market.id).put((byte) last.side.value()).putLong(last.id).array());
+    }
+
+    private MessageEncoderFlyweight describeOrders(Account account, List<Order> orders, byte[] cursor) {
+        OrdersReplyEncoder reply = writer.begin(new OrdersReplyEncoder()).sequence(account.sequence);
+        OrdersReplyEncoder.OrdersEncoder rows = reply.ordersCount(orders.size());
+        for (Order order : orders) {
+            order.encodeFlags(rows.next().flags());
+            rows.orderId(order.id)
+                    .marketId(order.market.id)
+                    .side(order.side)
+                    .timeInForce(order.timeInForce)
+                    .status(order.getVisibleStatus())
+                    .priceTicks(order.priceTicks)
+                    .quantityLots(order.quantityLots)
+                    .filledLots(order.filledLots)
+                    .filledNotional(order.filledNotional)
+                    .triggerPriceTicks(order.triggerPriceTicks)
+                    .expireTimeMs(order.expireTimeMs)
+                    .createTimeMs(order.createTimeMs)
+                    .clientOrderId(order.clientOrderId);
+        }
+        return reply.putCursor(cursor, 0, cursor.length);
+    }
+
+    private MessageEncoderFlyweight describeMarkets(List<Market> markets) {
+        MarketsReplyEncoder reply = writer.begin(new MarketsReplyEncoder());
+        MarketsReplyEncoder.MarketsEncoder rows = reply.marketsCount(markets.size());
+        for (Market market : markets) {
+            MarketParameters parameters = market.parameters;
+            rows.next()
+                    .marketId(market.id)
+                    .mode(market.mode)
+                    .symbol(parameters.symbol)
+                    .tickSizeNanos(parameters.tickSizeNanos)
+                    .lotSizeNanos(parameters.lotSizeNanos)
+                    .makerFeePpm(parameters.makerFeePpm)
+                    .takerFeePpm(parameters.takerFeePpm)
+                    .priceBandPpm(parameters.priceBandPpm)
+                    .liquidationSlippagePpm(parameters.liquidationSlippagePpm)
+                    .liquidationPenaltyPpm(parameters.liquidationPenaltyPpm)
+                    .maxFundingRatePpm(parameters.maxFundingRatePpm)
+                    .fundingIntervalMs(parameters.fundingIntervalMs)
+                    .indexTimeoutMs(parameters.indexTimeoutMs)
+                    .impactNotional(parameters.impactNotional)
+                    .maxOrderLots(parameters.maxOrderLots)
+                    .maxPositionLots(parameters.maxPositionLots)
+                    .sequence(market.sequence)
+                    .indexPriceTicks(market.indexTicks)
+                    .markPriceTicks(market.markTicks)
+                    .lastPriceTicks(market.lastPriceTicks)
+                    .fundingRatePpb(market.fundingRatePpb)
+                    .nextFundingTimeMs(market.nextFundingTimeMs)
+                    .openInterestLots(state.computeOpenInterestLots(market))
+                    .restingOrderCount(countRestingOrders(market))
+                    .maxPriceTicks(market.maxPriceTicks)
+                    .maxOpenInterestLots(parameters.maxOpenInterestLots)
+                    .maxBasisPpm(parameters.maxBasisPpm)
+                    .minSourceCount(parameters.minSourceCount)
+                    .indexTimeMs(market.indexTimeMs);
+        }
+        MarketsReplyEncoder.TiersEncoder tierRows = reply.tiersCount(markets.stream().mapToInt(market -> market.parameters.tiers.size()).sum());
+        for (Market market : markets) {
+            for (MarketParameters.Tier tier : market.parameters.tiers) {
+                tierRows.next().marketId(market.id).minNotional(tier.minNotional()).initialMarginPpm(tier.initialMarginPpm());
+            }
+        }
+        return reply;
+    }
+
+    private MessageEncoderFlyweight describeDepth(Market market, int levelCount) {
+        DepthReplyEncoder reply = writer.begin(new DepthReplyEncoder()).sequence(market.sequence).marketId(market.id);
+        int rowLimit = selectRowLimit(levelCount, MAX_BOOK_ROWS);
+        var bids = market.computeLevels(Side.BUY).entrySet().stream().limit(rowLimit).toList();
+        DepthReplyEncoder.BidsEncoder bidRows = reply.bidsCount(bids.size());
+        bids.forEach(level -> bidRows.next().priceTicks(level.getKey()).lots(level.getValue()));
+        var asks = market.computeLevels(Side.SELL).entrySet().stream().limit(rowLimit).toList();
+        DepthReplyEncoder.AsksEncoder askRows = reply.asksCount(asks.size());
+        asks.forEach(level -> askRows.next().priceTicks(level.getKey()).lots(level.getValue()));
+        return reply;
+    }
+
+    private MessageEncoderFlyweight listBook(BookQueryDecoder query) {
+        ByteBuffer cursor = allocateCursor(query.cursorLength());
+        query.getCursor(cursor.array(), 0, cursor.capacity());
+        long[] cursorKey = {};
+        if (cursor.capacity() > 0) {
+            require(cursor.capacity() == BOOK_CURSOR_BYTES, ResultCode.MALFORMED);
+            cursorKey = createBookKey(readSide(cursor), cursor.getLong(), cursor.getLong());
+        }
+        Market market = state.getMarket(query.marketId());
+        int rowLimit = selectRowLimit(query.maxCount(), MAX_BOOK_ROWS);
+        List<Order> orders = selectPage(
+                SIDES.stream().flatMap(side -> market.getBook(side).stream()),
+                order -> createBookKey(order.side, order.priceTicks, order.priority),
+                cursorKey,
+                rowLimit);
+        BookReplyEncoder reply = writer.begin(new BookReplyEncoder()).sequence(market.sequence).marketId(market.id);
+        BookReplyEncoder.OrdersEncoder rows = reply.ordersCount(orders.size());
+        for (Order order : orders) {
+            rows.next().orderId(order.id).side(order.side).priceTicks(order.priceTicks).remainingLots(order.getRemainingLots()).priority(order.priority);
+        }
+        ByteBuffer nextCursor = allocateCursor(orders.size() < rowLimit ? 0 : BOOK_CURSOR_BYTES);
+        if (nextCursor.capacity() > 0) {
+            Order last = orders.getLast();
+            nextCursor.put((byte) last.side.value()).putLong(last.priceTicks).putLong(last.priority).putLong(last.id);
+        }
+        return reply.putCursor(nextCursor.array(), 0, nextCursor.capacity());
+    }
+
+    /** Returns the sort key of a resting order. The complement reverses the price order of bids without overflow. */
+    private static long[] createBookKey(Side side, long priceTicks, long priority) {
+        return new long[] {side.value(), side == Side.BUY ? ~priceTicks : priceTicks, priority};
+    }
+
+    private MessageEncoderFlyweight describeExchange(int rulesVersion) {
+        return writer.begin(new ExchangeReplyEncoder())
+                .position(state.position)
+                .timeMs(state.nowMs)
+                .rulesVersion(rulesVersion)
+                .accountCount(state.accounts.size())
+                .maxAccountId(state.accounts.lastKey())
+                .maxKeyId(state.keys.lastKey())
+                .sessionCount(state.sessions.size())
+                .restingOrderCount(state.markets.values().stream().mapToLong(QueryReplies::countRestingOrders).sum())
+                .depositCursor(state.depositCursor)
+                .depositedTotal(state.depositedTotal)
+                .withdrawnTotal(state.withdrawnTotal)
+                .insuranceCash(state.fund.cash)
+                .feeCash(state.feeAccount.cash)
+                .fillCount(state.fillCount)
+                .liquidationCount(state.liquidationCount)
+                .bankruptcyCount(state.bankruptcyCount)
+                .deleverageCount(state.deleverageCount)
+                .epochAnchorTimeMs(state.epochAnchorTimeMs)
+                .epochLengthMs(state.epochLengthMs);
+    }
+
+    private static List<Order> selectPage(Stream<Order> orders, Function<Order, long[]> getKey, long[] cursorKey, int rowLimit) {
+        return orders.filter(order -> Arrays.compare(getKey.apply(order), cursorKey) > 0)
+                .sorted(Comparator.comparing(getKey, Arrays::compare))
+                .limit(rowLimit)
+                .toList();
+    }
+
+    private static long countRestingOrders(Market market) {
+        return (long) market.getBook(Side.BUY).size() + market.getBook(Side.SELL).size();
+    }
+
+    private static int selectRowLimit(int requestedCount, int maxCount) {
+        return requestedCount == 0 ? maxCount : Math.min(requestedCount, maxCount);
+    }
+
+    private static Side readSide(ByteBuffer cursor) {
+        byte side = cursor.get();
+        require(side == 0 || side == 1, ResultCode.MALFORMED);
+        return Side.get(side);
+    }
+
+    private static ByteBuffer allocateCursor(int length) {
+        return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,155 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.engine.Engine;
+import java.util.function.Function;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.List;
+import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import java.util.stream.Stream;
+import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/**
+ * A second implementation of docs/trading-rules.md, written for clarity and sharing no logic with the production engine.
+ * It throws if an amount overflows int64, or if an input, a command or a slice of work breaks a ledger invariant.
+ */
+public final class ReferenceEngine implements BatchExecutor {
+    private static final byte GENESIS_KEY_SCOPES = 0b10001;
+
+    private final ExchangeState state = new ExchangeState();
+    private final EventWriter events = new EventWriter(state);
+    private final Ledger ledger = new Ledger(state, events);
+    private final OrderRegistry registry = new OrderRegistry(state, events);
+    private final Matching matching = new Matching(state, events, registry, ledger);
+    private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching);
+    private final Pricing pricing = new Pricing(state, events);
+    private final RiskScan riskScan = new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching));
+    private final Timers timers = new Timers(state, registry);
+    private final Sessions sessions = new Sessions(state, events);
+    private final QueryReplies queryReplies = new QueryReplies(state);
+    private final Administration administration;
+    private int rulesVersion = RulesVersion.CURRENT;
+
+    public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
+        administration = new Administration(state, events, sessions, pricing, genesis, verifier);
+        state.epochLengthMs = genesis.getEpochLengthMs();
+        state.keys.put(Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));
+    }
+
+    @Override
+    public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
+        state.position = position;
+        state.nowMs = Math.max(state.nowMs, timeMs);
+        pricing.applyScheduledFunding();
+        timers.fireTimers();
+        executeInputs(EncodedMessage.splitList(inputs).orElse(List.of()));
+        registry.removeLapsedOrders();
+        orderEntry.fireTriggers();
+        riskScan.runSlice();
+        registry.forgetClosedOrders();
+        ledger.checkInvariants();
+        return events.drainRecords();
+    }
+
+    private void executeInputs(List<EncodedMessage> inputs) {
+        int shardId = 0;
+        for (EncodedMessage message : inputs) {
+            switch (MessageValidator.decodeWellFormed(message)) {
+                case SourceInputDecoder input -> shardId = input.shardId();
+                case LoginInputDecoder input -> sessions.handleLogin(shardId, input);
+                case RequestsInputDecoder input -> sessions.handleRequests(shardId, input, this::executeCommand);
+                case DisconnectInputDecoder input -> sessions.handleDisconnect(input);
+                case ShardLostInputDecoder input -> sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
+                case DepositInputDecoder input -> ledger.creditDeposit(input);
+                case null, default -> {}
+            }
+            ledger.checkInvariants();
+        }
+    }
+
+    private Outcome executeCommand(ExchangeState.Key key, EncodedMessage message) {
+        try {
+            return switch (MessageValidator.decodeWellFormed(message)) {
+                case PlaceOrderDecoder command -> orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
+                case PlaceConditionalOrderDecoder command -> orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
+                case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
+                case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
+                case MassCancelDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command);
+                case SetDeadManSwitchDecoder command -> timers.setDeadManSwitch(authorizeTrading(key), command);
+                case WithdrawDecoder command -> {
+                    require(ScopesDecoder.withdraw(key.scopes()), ResultCode.NOT_PERMITTED);
+                    yield ledger.withdrawCash(key.account(), command.amount());
+                }
+                case ReportPricesDecoder command -> {
+                    require(ScopesDecoder.oracle(key.scopes()), ResultCode.NOT_PERMITTED);
+                    yield pricing.reportPrices(key.id(), command);
+                }
+                case AdministerDecoder command -> {
+                    require(ScopesDecoder.admin(key.scopes()), ResultCode.NOT_PERMITTED);
+                    yield administration.runSignedCommands(key.id(), command);
+                }
+                case null, default -> throw new Rejection(ResultCode.MALFORMED);
+            };
+        } catch (Rejection rejection) {
+            return Outcome.createFromCode(rejection.getCode(), 0);
+        }
+    }
+
+    private static Account authorizeTrading(ExchangeState.Key key) {
+        require(ScopesDecoder.trade(key.scopes()) && key.account().id > Limits.FEE_ACCOUNT_ID, ResultCode.NOT_PERMITTED);
+        return key.account();
+    }
+
+    @Override
+    public EncodedMessage answerQuery(int accountId, EncodedMessage query) {
+        return queryReplies.answerQuery(accountId, query, rulesVersion);
+    }
+
+    @Override
+    public boolean hasPendingWork() {
+        return !timers.findDueTimers().isEmpty()
+                || registry.findLapsedOrders().findAny().isPresent()
+                || !orderEntry.findDueTriggers().isEmpty()
+                || riskScan.hasPendingWork();
+    }
+
+    @Override
+    public long getNextDeadlineMs() {
+        return Stream.of(
+                        state.timerDeadlinesMs.values().stream(),
+                        state.openOrders.values().stream().map(order -> order.expireTimeMs),
+                        state.markets.values().stream().map(market -> market.nextFundingTimeMs))
+                .flatMap(Function.identity())
+                .filter(deadlineMs -> deadlineMs != 0)
+                .reduce(Engine.NO_DEADLINE, Math::min);
+    }
+
+    @Override
+    public void setRulesVersion(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
+    }
+
+    @Override
+    public void close() {}
+}

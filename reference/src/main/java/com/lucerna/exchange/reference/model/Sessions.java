@@ -1,0 +1,201 @@
+package com.lucerna.exchange.reference.model;
+
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.IgnoreReason;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.List;
+import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import java.util.stream.LongStream;
+import java.util.Optional;
+import com.lucerna.exchange.protocol.OutputRecord;
+import java.util.function.Predicate;
+import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
+/** Logins, disconnects, and the exactly-once execution of requests. */
+final class Sessions {
+    private static final int MAX_SESSIONS_PER_KEY = 256;
+
+    /** Executes one command of a session's key. */
+    interface CommandHandler {
+        Outcome executeCommand(ExchangeState.Key key, EncodedMessage command);
+    }
+
+    private final ExchangeState state;
+    private final EventWriter events;
+
+    Sessions(ExchangeState state, EventWriter events) {
+        this.state = state;
+        this.events = events;
+    }
+
+    void handleLogin(int shardId, LoginInputDecoder login) {
+        ExchangeState.Key key = state.keys.get(login.keyId());
+        if (key == null || state.revokedKeyIds.contains(key.id())) {
+            refuseLogin(shardId, login, LoginStatus.UNKNOWN_KEY, 0);
+            return;
+        }
+        List<Session> keySessions = state.sessions.stream().filter(session -> session.key.id() == key.id()).toList();
+        Session session = keySessions.stream()
+                .filter(candidate -> candidate.slot == login.slot())
+                .findAny()
+                .orElseGet(() -> new Session(state.sessions.size() + 1, key, login.slot()));
+        boolean isNew = session.id > state.sessions.size();
+        if (session.isConnected && session.connectionNumber == login.connectionNumber() && session.loginId == login.loginId()) {
+            acceptLogin(shardId, session);
+        } else if (login.connectionNumber() <= session.connectionNumber) {
+            refuseLogin(shardId, login, LoginStatus.STALE_CONNECTION, session.connectionNumber);
+        } else if (isNew && keySessions.size() == MAX_SESSIONS_PER_KEY) {
+            refuseLogin(shardId, login, LoginStatus.WRONG_SLOT, 0);
+        } else if (session.id > ExchangeState.MAX_ID) {
+            refuseLogin(shardId, login, LoginStatus.UNAVAILABLE, 0);
+        } else {
+            if (isNew) {
+                state.sessions.add(session);
+            }
+            connectSession(shardId, session, login);
+            acceptLogin(shardId, session);
+        }
+    }
+
+    private void connectSession(int shardId, Session session, LoginInputDecoder login) {
+        if (session.isConnected) {
+            emitSessionEnded(session, SessionEndReason.SUPERSEDED);
+        }
+        session.connectionId++;
+        session.shardId = shardId;
+        session.connectionNumber = login.connectionNumber();
+        session.loginId = login.loginId();
+        session.isConnected = true;
+        session.cancelsOnDisconnect = login.cancelOnDisconnect() == Flag.YES;
+        state.timerDeadlinesMs.remove(new ExchangeState.TimerId(true, session.id, 0));
+    }
+
+    private void refuseLogin(int shardId, LoginInputDecoder login, LoginStatus status, long connectionNumber) {
+        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, events.beginMessage(new LoginOutputEncoder())
+                .loginId(login.loginId())
+                .status(status)
+                .connectionNumber(connectionNumber));
+    }
+
+    private void acceptLogin(int shardId, Session session) {
+        LoginOutputEncoder output = events.beginMessage(new LoginOutputEncoder())
+                .loginId(session.loginId)
+                .status(LoginStatus.ACCEPTED)
+                .sessionId(session.id)
+                .connectionId(session.connectionId)
+                .accountId(session.key.account().id)
+                .requestsPerSecond(session.key.account().requestsPerSecond)
+                .connectionNumber(session.connectionNumber)
+                .lastSequence(session.lastSequence);
+        output.buffer().putByte(output.scopes().offset(), session.key.scopes());
+        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, output);
+    }
+
+    private Optional<Session> findConnectedSession(int sessionId, int connectionId) {
+        return Optional.of(sessionId)
+                .filter(id -> Arithmetic.isInRange(id, 1, state.sessions.size()))
+                .map(id -> state.sessions.get(id - 1))
+                .filter(session -> session.isConnected && session.connectionId == connectionId);
+    }
+
+    void handleDisconnect(DisconnectInputDecoder input) {
+        findConnectedSession(input.sessionId(), input.connectionId())
+                .ifPresent(session -> disconnectSession(session, input.isCleanLogout() == Flag.YES));
+    }
+
+    void endSessions(Predicate<Session> filter, SessionEndReason reason) {
+        for (Session session : state.sessions) {
+            if (session.isConnected && filter.test(session)) {
+                disconnectSession(session, false);
+                emitSessionEnded(session, reason);
+            }
+        }
+    }
+
+    private void disconnectSession(Session session, boolean isCleanLogout) {
+        session.isConnected = false;
+        if (session.cancelsOnDisconnect && !isCleanLogout) {
+            state.timerDeadlinesMs.put(new ExchangeState.TimerId(true, session.id, 0), state.nowMs + state.disconnectGraceMs);
+        }
+    }
+
+    private void emitSessionEnded(Session session, SessionEndReason reason) {
+        events.emitRecord(OutputRecord.ROUTE_GATEWAY, session.shardId, events.beginMessage(new SessionEndedOutputEncoder())
+                .sessionId(session.id)
+                .connectionId(session.connectionId)
+                .reason(reason));
+    }
+
+    void handleRequests(int shardId, RequestsInputDecoder input, CommandHandler handler) {
+        Session session = findConnectedSession(input.sessionId(), input.connectionId()).orElse(null);
+        if (session == null) {
+            ignoreRequests(shardId, input, IgnoreReason.STALE_CONNECTION);
+            return;
+        }
+        byte[] list = new byte[input.commandsLength()];
+        input.getCommands(list, 0, list.length);
+        List<EncodedMessage> commands = EncodedMessage.splitList(list).orElse(List.of());
+        long firstSequence = input.firstSequence();
+        if (!Arithmetic.isInRange(commands.size(), 1, Limits.MAX_COMMANDS_PER_FRAME)
+                || !Arithmetic.isInRange(firstSequence, 1, 1L << 62)
+                || input.skippedCount() < 0) {
+            ignoreRequests(shardId, input, IgnoreReason.MALFORMED);
+            return;
+        }
+        if (firstSequence > session.lastSequence && firstSequence - 1 - input.skippedCount() != session.lastSequence) {
+            ignoreRequests(shardId, input, IgnoreReason.OUT_OF_ORDER);
+            return;
+        }
+        long confirmedSequence = Math.max(session.confirmedSequence, firstSequence - 1 - input.unconfirmedCount());
+        long newCount = LongStream.range(firstSequence, firstSequence + commands.size()).filter(sequence -> sequence > session.lastSequence).count();
+        if (session.results.tailMap(confirmedSequence, false).size() + newCount > Limits.SESSION_WINDOW_SIZE) {
+            ignoreRequests(shardId, input, IgnoreReason.WINDOW_FULL);
+            return;
+        }
+        session.confirmedSequence = confirmedSequence;
+        session.results.headMap(confirmedSequence, true).clear();
+        boolean isExpired = input.expiresAtMs() != 0 && state.nowMs > input.expiresAtMs();
+        for (int index = 0; index < commands.size(); index++) {
+            long sequence = firstSequence + index;
+            if (sequence > session.lastSequence) {
+                session.lastSequence = sequence;
+                Outcome outcome = isExpired ? Outcome.createFromCode(ResultCode.EXPIRED, 0) : handler.executeCommand(session.key, commands.get(index));
+                session.results.put(sequence, new Session.StoredResult(state.position, outcome));
+            }
+            emitResult(shardId, session, sequence);
+        }
+    }
+
+    private void ignoreRequests(int shardId, RequestsInputDecoder input, IgnoreReason reason) {
+        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, events.beginMessage(new RequestsIgnoredOutputEncoder())
+                .sessionId(input.sessionId())
+                .connectionId(input.connectionId())
+                .firstSequence(input.firstSequence())
+                .reason(reason));
+    }
+
+    private void emitResult(int shardId, Session session, long sequence) {
+        ResultCode missingCode = sequence <= session.confirmedSequence ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED;
+        Session.StoredResult result = session.results.getOrDefault(sequence, new Session.StoredResult(0, Outcome.createFromCode(missingCode, 0)));
+        Outcome outcome = result.outcome();
+        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, events.beginMessage(new ResultEncoder())
+                .sessionId(session.id)
+                .connectionId(session.connectionId)
+                .sequence(sequence)
+                .position(result.position())
+                .code(outcome.code())
+                .status(outcome.status())
+                .orderId(outcome.orderId())
+                .filledLots(outcome.filledLots())
+                .remainingLots(outcome.remainingLots())
+                .value(outcome.value()));
+    }
+}

@@ -1,0 +1,56 @@
+package com.lucerna.exchange.reference.model;
+
+import java.util.List;
+import java.util.Map;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+/** The dead-man switches and the disconnect timers. */
+final class Timers {
+    private static final int SLICE_SIZE = 32;
+    private static final long MAX_TIMEOUT_MS = 86_400_000;
+
+    private final ExchangeState state;
+    private final OrderRegistry registry;
+
+    Timers(ExchangeState state, OrderRegistry registry) {
+        this.state = state;
+        this.registry = registry;
+    }
+
+    Outcome setDeadManSwitch(Account account, SetDeadManSwitchDecoder command) {
+        state.selectMarkets(command.marketId());
+        require(Arithmetic.isInRange(command.timeoutMs(), 0, MAX_TIMEOUT_MS), ResultCode.INVALID_EXPIRY);
+        var timerId = new ExchangeState.TimerId(false, account.id, command.marketId());
+        state.timerDeadlinesMs.remove(timerId);
+        if (command.timeoutMs() > 0) {
+            state.timerDeadlinesMs.put(timerId, state.nowMs + command.timeoutMs());
+        }
+        return Outcome.createFromCode(ResultCode.OK, state.timerDeadlinesMs.getOrDefault(timerId, 0L));
+    }
+
+    /** Returns the timers that are due, in firing order. */
+    List<ExchangeState.TimerId> findDueTimers() {
+        return state.timerDeadlinesMs.entrySet().stream()
+                .filter(timer -> timer.getValue() <= state.nowMs)
+                .sorted(Map.Entry.<ExchangeState.TimerId, Long>comparingByValue()
+                        .thenComparing(timer -> timer.getKey().isDisconnect())
+                        .thenComparingInt(timer -> timer.getKey().ownerId())
+                        .thenComparingInt(timer -> timer.getKey().marketId()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    void fireTimers() {
+        for (ExchangeState.TimerId timerId : findDueTimers().stream().limit(SLICE_SIZE).toList()) {
+            state.timerDeadlinesMs.remove(timerId);
+            if (timerId.isDisconnect()) {
+                registry.voidOrders(state.sessions.get(timerId.ownerId() - 1).key.account(), 0, SideFilter.BOTH, OrderReason.DISCONNECT);
+            } else {
+                registry.voidOrders(state.getAccount(timerId.ownerId()), timerId.marketId(), SideFilter.BOTH, OrderReason.DEAD_MAN_SWITCH);
+            }
+        }
+    }
+}
