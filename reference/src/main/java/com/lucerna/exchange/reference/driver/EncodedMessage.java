@@ -1,45 +1,32 @@
 package com.lucerna.exchange.reference.driver;
 
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
-import org.agrona.DirectBuffer;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
-import java.util.function.Function;
 import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
-import java.util.HexFormat;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
-import java.util.Map;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
-import org.agrona.sbe.MessageDecoderFlyweight;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.MessageListWriter;
-import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.Messages;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
@@ -64,27 +51,80 @@ import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
-import org.agrona.concurrent.UnsafeBuffer;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
+
 /** The bytes of one SBE message, header included. They need not be well formed. Immutable. */
 public final class EncodedMessage {
-    private static final Map<Integer, Supplier<MessageDecoderFlyweight>> DECODER_FACTORIES = Stream.<Supplier<MessageDecoderFlyweight>>of(
-                    PlaceOrderDecoder::new, PlaceConditionalOrderDecoder::new, CancelOrderDecoder::new, AmendOrderDecoder::new,
-                    MassCancelDecoder::new, SetDeadManSwitchDecoder::new, WithdrawDecoder::new, ReportPricesDecoder::new,
-                    AdministerDecoder::new, SetAccountDecoder::new, IssueKeyDecoder::new, RevokeKeyDecoder::new, SetMarketDecoder::new,
-                    SetMarketModeDecoder::new, SetEpochScheduleDecoder::new, SettleFundingDecoder::new, SetWithdrawalsPausedDecoder::new,
-                    SetDisconnectGraceDecoder::new, ResultDecoder::new, BookEventDecoder::new, TradeEventDecoder::new, PriceEventDecoder::new,
-                    FundingEventDecoder::new, OrderEventDecoder::new, FillEventDecoder::new, BalanceEventDecoder::new,
-                    AccountQueryDecoder::new, OrdersQueryDecoder::new, OrderQueryDecoder::new, MarketsQueryDecoder::new,
-                    DepthQueryDecoder::new, BookQueryDecoder::new, ExchangeQueryDecoder::new, QueryErrorDecoder::new,
-                    AccountReplyDecoder::new, OrdersReplyDecoder::new, MarketsReplyDecoder::new, DepthReplyDecoder::new,
-                    BookReplyDecoder::new, ExchangeReplyDecoder::new, SourceInputDecoder::new, LoginInputDecoder::new,
-                    RequestsInputDecoder::new, DisconnectInputDecoder::new, DepositInputDecoder::new, ShardLostInputDecoder::new,
-                    LoginOutputDecoder::new, RequestsIgnoredOutputDecoder::new, SessionEndedOutputDecoder::new)
-            .collect(Collectors.toUnmodifiableMap(factory -> factory.get().sbeTemplateId(), Function.identity()));
+    private static final Map<Integer, Supplier<MessageDecoderFlyweight>> DECODER_FACTORIES =
+            Stream.<Supplier<MessageDecoderFlyweight>>of(
+                            PlaceOrderDecoder::new,
+                            PlaceConditionalOrderDecoder::new,
+                            CancelOrderDecoder::new,
+                            AmendOrderDecoder::new,
+                            MassCancelDecoder::new,
+                            SetDeadManSwitchDecoder::new,
+                            WithdrawDecoder::new,
+                            ReportPricesDecoder::new,
+                            AdministerDecoder::new,
+                            SetAccountDecoder::new,
+                            IssueKeyDecoder::new,
+                            RevokeKeyDecoder::new,
+                            SetMarketDecoder::new,
+                            SetMarketModeDecoder::new,
+                            SetEpochScheduleDecoder::new,
+                            SettleFundingDecoder::new,
+                            SetWithdrawalsPausedDecoder::new,
+                            SetDisconnectGraceDecoder::new,
+                            ResultDecoder::new,
+                            BookEventDecoder::new,
+                            TradeEventDecoder::new,
+                            PriceEventDecoder::new,
+                            FundingEventDecoder::new,
+                            OrderEventDecoder::new,
+                            FillEventDecoder::new,
+                            BalanceEventDecoder::new,
+                            AccountQueryDecoder::new,
+                            OrdersQueryDecoder::new,
+                            OrderQueryDecoder::new,
+                            MarketsQueryDecoder::new,
+                            DepthQueryDecoder::new,
+                            BookQueryDecoder::new,
+                            ExchangeQueryDecoder::new,
+                            QueryErrorDecoder::new,
+                            AccountReplyDecoder::new,
+                            OrdersReplyDecoder::new,
+                            MarketsReplyDecoder::new,
+                            DepthReplyDecoder::new,
+                            BookReplyDecoder::new,
+                            ExchangeReplyDecoder::new,
+                            SourceInputDecoder::new,
+                            LoginInputDecoder::new,
+                            RequestsInputDecoder::new,
+                            DisconnectInputDecoder::new,
+                            DepositInputDecoder::new,
+                            ShardLostInputDecoder::new,
+                            LoginOutputDecoder::new,
+                            RequestsIgnoredOutputDecoder::new,
+                            SessionEndedOutputDecoder::new)
+                    .collect(Collectors.toUnmodifiableMap(
+                            factory -> factory.get().sbeTemplateId(), Function.identity()));
 
     private final byte[] bytes;
 
@@ -112,7 +152,8 @@ public final class EncodedMessage {
         }
         List<EncodedMessage> messages = new ArrayList<>();
         for (int offset = 0; offset < list.length; offset = MessageList.getNextItemOffset(buffer, offset)) {
-            messages.add(new EncodedMessage(Arrays.copyOfRange(list, offset + MessageList.LENGTH_BYTES, MessageList.getNextItemOffset(buffer, offset))));
+            messages.add(new EncodedMessage(Arrays.copyOfRange(
+                    list, offset + MessageList.LENGTH_BYTES, MessageList.getNextItemOffset(buffer, offset))));
         }
         return Optional.of(messages);
     }
@@ -165,7 +206,9 @@ public final class EncodedMessage {
     public String toString() {
         try {
             MessageDecoderFlyweight decoder = createDecoder();
-            return decoder == null ? HexFormat.of().formatHex(bytes) : decoder.toString().replaceFirst("\\(sbeTemplateId.*?\\):", " ");
+            return decoder == null
+                    ? HexFormat.of().formatHex(bytes)
+                    : decoder.toString().replaceFirst("\\(sbeTemplateId.*?\\):", " ");
         } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
             return HexFormat.of().formatHex(bytes);
         }

@@ -1,18 +1,19 @@
 package com.lucerna.exchange.reference.driver;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
-import java.util.ArrayList;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
-import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
-import java.util.Map;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
-import java.util.Objects;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+
 /** Drives an executor that was created from {@link TestGenesis}, one batch a call, and keeps its outputs. */
 public final class ExchangeDriver implements AutoCloseable {
     /** The read, trade, withdraw and oracle scopes. */
@@ -37,7 +38,8 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Executes one batch and returns its outputs. */
     public List<Output> executeInputs(EncodedMessage... inputs) {
-        List<Output> batchOutputs = Output.splitRecords(executor.executeBatch(++position, timeMs, EncodedMessage.joinList(List.of(inputs))));
+        List<Output> batchOutputs = Output.splitRecords(
+                executor.executeBatch(++position, timeMs, EncodedMessage.joinList(List.of(inputs))));
         outputs.addAll(batchOutputs);
         return batchOutputs;
     }
@@ -73,15 +75,19 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Starts a new connection on slot 0 of the key. */
     public LoginOutputDecoder logInKey(int keyId, boolean cancelsOnDisconnect) {
-        List<Output> batchOutputs = executeInputs(Inputs.encodeLogin(keyId, 0, cancelsOnDisconnect, position + 1, position + 1));
-        LoginOutputDecoder login = Output.selectMessages(batchOutputs, LoginOutputDecoder.class).getFirst();
+        List<Output> batchOutputs =
+                executeInputs(Inputs.encodeLogin(keyId, 0, cancelsOnDisconnect, position + 1, position + 1));
+        LoginOutputDecoder login =
+                Output.selectMessages(batchOutputs, LoginOutputDecoder.class).getFirst();
         logins.put(keyId, login);
         return login;
     }
 
     /** Funds the account, and logs in a key with the same id and {@link #TRADER_SCOPES}. */
     public void createTrader(int accountId, long cash) {
-        administerExchange(Commands.encodeSetAccount(accountId, 0, 0), Commands.encodeIssueKey(accountId, accountId, TRADER_SCOPES));
+        administerExchange(
+                Commands.encodeSetAccount(accountId, 0, 0),
+                Commands.encodeIssueKey(accountId, accountId, TRADER_SCOPES));
         depositCash(accountId, cash);
         logInKey(accountId, false);
     }
@@ -92,14 +98,17 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Runs administration commands, and throws {@link IllegalStateException} if one fails. */
     public void administerExchange(EncodedMessage... commands) {
-        ResultDecoder result = sendCommand(Limits.ADMIN_KEY_ID, Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands))));
+        ResultDecoder result = sendCommand(
+                Limits.ADMIN_KEY_ID,
+                Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(List.of(commands))));
         if (result.code() != ResultCode.OK) {
             throw new IllegalStateException("administration failed: result=" + result);
         }
     }
 
     public ResultDecoder sendCommand(int keyId, EncodedMessage command) {
-        return Output.selectMessages(executeInputs(encodeNextRequests(keyId, List.of(command))), ResultDecoder.class).getFirst();
+        return Output.selectMessages(executeInputs(encodeNextRequests(keyId, List.of(command))), ResultDecoder.class)
+                .getFirst();
     }
 
     /** Encodes commands under the key's next sequence numbers, and confirms all earlier results. */
@@ -110,8 +119,13 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Encodes commands from {@code firstSequence} on the key's present connection. */
     public EncodedMessage encodeRequests(int keyId, long firstSequence, List<EncodedMessage> commands) {
-        LoginOutputDecoder login = Objects.requireNonNull(logins.get(keyId), () -> "keyId=" + keyId + " is not logged in");
-        return Inputs.encodeRequests(login.sessionId(), login.connectionId(), EncodedMessage.joinList(commands), input -> input.firstSequence(firstSequence));
+        LoginOutputDecoder login =
+                Objects.requireNonNull(logins.get(keyId), () -> "keyId=" + keyId + " is not logged in");
+        return Inputs.encodeRequests(
+                login.sessionId(),
+                login.connectionId(),
+                EncodedMessage.joinList(commands),
+                input -> input.firstSequence(firstSequence));
     }
 
     public AccountReplyDecoder queryAccount(int accountId) {
@@ -123,7 +137,10 @@ public final class ExchangeDriver implements AutoCloseable {
     }
 
     public MarketsReplyDecoder.MarketsDecoder queryMarket(int marketId) {
-        return executor.answerQuery(0, Queries.encodeMarkets(marketId)).decodeAs(MarketsReplyDecoder.class).markets().next();
+        return executor.answerQuery(0, Queries.encodeMarkets(marketId))
+                .decodeAs(MarketsReplyDecoder.class)
+                .markets()
+                .next();
     }
 
     public DepthReplyDecoder queryDepth(int marketId) {

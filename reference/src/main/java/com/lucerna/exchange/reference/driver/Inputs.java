@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference.driver;
 
-import java.util.function.Consumer;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -8,6 +7,8 @@ import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import java.util.function.Consumer;
+
 /** Encodes log inputs. */
 public final class Inputs {
     private Inputs() {}
@@ -16,27 +17,39 @@ public final class Inputs {
         return EncodedMessage.encodeMessage(new SourceInputEncoder(), input -> input.shardId(shardId));
     }
 
-    public static EncodedMessage encodeLogin(int keyId, int slot, boolean cancelsOnDisconnect, long connectionNumber, long loginId) {
-        return EncodedMessage.encodeMessage(new LoginInputEncoder(), input -> input.keyId(keyId)
-                .slot(slot)
-                .cancelOnDisconnect(convertToFlag(cancelsOnDisconnect))
-                .connectionNumber(connectionNumber)
-                .loginId(loginId));
+    public static EncodedMessage encodeLogin(
+            int keyId, int slot, boolean cancelsOnDisconnect, long connectionNumber, long loginId) {
+        return EncodedMessage.encodeMessage(
+                new LoginInputEncoder(),
+                input -> input.keyId(keyId)
+                        .slot(slot)
+                        .cancelOnDisconnect(convertToFlag(cancelsOnDisconnect))
+                        .connectionNumber(connectionNumber)
+                        .loginId(loginId));
     }
 
     /** Encodes the requests of a connection; {@code setHeader} sets the sequence numbers and the expiry. */
-    public static EncodedMessage encodeRequests(int sessionId, int connectionId, byte[] commands, Consumer<RequestsInputEncoder> setHeader) {
-        return EncodedMessage.encodeMessage(new RequestsInputEncoder(),
-                input -> setHeader.accept(input.sessionId(sessionId).connectionId(connectionId).putCommands(commands, 0, commands.length)));
+    public static EncodedMessage encodeRequests(
+            int sessionId, int connectionId, byte[] commands, Consumer<RequestsInputEncoder> setHeader) {
+        return EncodedMessage.encodeMessage(
+                new RequestsInputEncoder(),
+                input -> setHeader.accept(input.sessionId(sessionId)
+                        .connectionId(connectionId)
+                        .putCommands(commands, 0, commands.length)));
     }
 
     public static EncodedMessage encodeDisconnect(int sessionId, int connectionId, boolean isCleanLogout) {
-        return EncodedMessage.encodeMessage(new DisconnectInputEncoder(),
-                input -> input.sessionId(sessionId).connectionId(connectionId).isCleanLogout(convertToFlag(isCleanLogout)));
+        return EncodedMessage.encodeMessage(
+                new DisconnectInputEncoder(),
+                input -> input.sessionId(sessionId)
+                        .connectionId(connectionId)
+                        .isCleanLogout(convertToFlag(isCleanLogout)));
     }
 
     public static EncodedMessage encodeDeposit(long depositNumber, int accountId, long amount) {
-        return EncodedMessage.encodeMessage(new DepositInputEncoder(), input -> input.depositNumber(depositNumber).accountId(accountId).amount(amount));
+        return EncodedMessage.encodeMessage(
+                new DepositInputEncoder(),
+                input -> input.depositNumber(depositNumber).accountId(accountId).amount(amount));
     }
 
     public static EncodedMessage encodeShardLost(int shardId) {

@@ -1,10 +1,11 @@
 package com.lucerna.exchange.reference.driver;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The fields of {@code SetMarket}. The defaults: tick 0.01, lot 1, initial margin 10%, mark = index, no fees or funding. */
 public final class MarketParameters {
     /** One margin tier. */
@@ -87,7 +88,8 @@ public final class MarketParameters {
                     .maxBasisPpm(maxBasisPpm)
                     .minSourceCount(minSourceCount)
                     .tiersCount(tiers.size());
-            tiers.forEach(tier -> rows.next().minNotional(tier.minNotional()).initialMarginPpm(tier.initialMarginPpm()));
+            tiers.forEach(
+                    tier -> rows.next().minNotional(tier.minNotional()).initialMarginPpm(tier.initialMarginPpm()));
         });
     }
 }

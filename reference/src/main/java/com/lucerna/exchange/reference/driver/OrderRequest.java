@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+
 /** The fields of {@code PlaceOrder} and {@code PlaceConditionalOrder}. The default is a GTC limit order. */
 public final class OrderRequest {
     public int marketId;
@@ -39,14 +40,16 @@ public final class OrderRequest {
     }
 
     public static OrderRequest decodeCommand(PlaceConditionalOrderDecoder command) {
-        var request = new OrderRequest(command.marketId(), command.side(), command.quantityLots(), command.priceTicks());
+        var request =
+                new OrderRequest(command.marketId(), command.side(), command.quantityLots(), command.priceTicks());
         request.triggerKind = command.triggerKind();
         request.triggerPriceTicks = command.triggerPriceTicks();
         request.expireTimeMs = command.expireTimeMs();
         return request.setOptions(command.timeInForce(), command.selfTrade(), command.flags(), command.clientOrderId());
     }
 
-    private OrderRequest setOptions(TimeInForce timeInForce, SelfTradeMode selfTrade, OrderFlagsDecoder flags, String clientOrderId) {
+    private OrderRequest setOptions(
+            TimeInForce timeInForce, SelfTradeMode selfTrade, OrderFlagsDecoder flags, String clientOrderId) {
         this.timeInForce = timeInForce;
         this.selfTrade = selfTrade;
         this.isPostOnly = flags.postOnly();
@@ -59,26 +62,30 @@ public final class OrderRequest {
     /** Returns a {@code PlaceOrder}, or a {@code PlaceConditionalOrder} if a field needs it. */
     public EncodedMessage encodeCommand() {
         if (triggerKind == TriggerKind.NONE && triggerPriceTicks == 0 && expireTimeMs == 0) {
-            return EncodedMessage.encodeMessage(new PlaceOrderEncoder(), command -> encodeFlags(command.marketId(marketId)
-                    .side(side)
-                    .timeInForce(timeInForce)
-                    .selfTrade(selfTrade)
-                    .priceTicks(priceTicks)
-                    .quantityLots(quantityLots)
-                    .clientOrderId(clientOrderId)
-                    .flags()));
+            return EncodedMessage.encodeMessage(
+                    new PlaceOrderEncoder(),
+                    command -> encodeFlags(command.marketId(marketId)
+                            .side(side)
+                            .timeInForce(timeInForce)
+                            .selfTrade(selfTrade)
+                            .priceTicks(priceTicks)
+                            .quantityLots(quantityLots)
+                            .clientOrderId(clientOrderId)
+                            .flags()));
         }
-        return EncodedMessage.encodeMessage(new PlaceConditionalOrderEncoder(), command -> encodeFlags(command.marketId(marketId)
-                .side(side)
-                .timeInForce(timeInForce)
-                .selfTrade(selfTrade)
-                .priceTicks(priceTicks)
-                .quantityLots(quantityLots)
-                .triggerKind(triggerKind)
-                .triggerPriceTicks(triggerPriceTicks)
-                .expireTimeMs(expireTimeMs)
-                .clientOrderId(clientOrderId)
-                .flags()));
+        return EncodedMessage.encodeMessage(
+                new PlaceConditionalOrderEncoder(),
+                command -> encodeFlags(command.marketId(marketId)
+                        .side(side)
+                        .timeInForce(timeInForce)
+                        .selfTrade(selfTrade)
+                        .priceTicks(priceTicks)
+                        .quantityLots(quantityLots)
+                        .triggerKind(triggerKind)
+                        .triggerPriceTicks(triggerPriceTicks)
+                        .expireTimeMs(expireTimeMs)
+                        .clientOrderId(clientOrderId)
+                        .flags()));
     }
 
     private void encodeFlags(OrderFlagsEncoder flags) {

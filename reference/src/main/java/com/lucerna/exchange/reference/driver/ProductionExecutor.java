@@ -1,19 +1,20 @@
 package com.lucerna.exchange.reference.driver;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineRestorer;
 import com.lucerna.exchange.engine.Engines;
-import org.agrona.ExpandableArrayBuffer;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
-import java.util.List;
-import org.agrona.MutableDirectBuffer;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+
 /** Adapts the production {@link Engine}, and can replace it by one that is restored from its snapshot. */
 public final class ProductionExecutor implements BatchExecutor {
     private final SignatureVerifier verifier;
@@ -51,7 +52,8 @@ public final class ProductionExecutor implements BatchExecutor {
                 chunks.add(Arrays.copyOf(scratch.byteArray(), length));
             }
             if (!frozenState.getAudit().isPassed()) {
-                throw new IllegalStateException("audit failed: violations=" + frozenState.getAudit().violations());
+                throw new IllegalStateException(
+                        "audit failed: violations=" + frozenState.getAudit().violations());
             }
             return chunks;
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
+
 /** Encodes queries. */
 public final class Queries {
     public static final EncodedMessage ACCOUNT = EncodedMessage.encodeMessage(new AccountQueryEncoder(), _ -> {});
@@ -15,11 +16,14 @@ public final class Queries {
     private Queries() {}
 
     public static EncodedMessage encodeOrders(int marketId, int maxCount, byte[] cursor) {
-        return EncodedMessage.encodeMessage(new OrdersQueryEncoder(), query -> query.marketId(marketId).maxCount(maxCount).putCursor(cursor, 0, cursor.length));
+        return EncodedMessage.encodeMessage(
+                new OrdersQueryEncoder(),
+                query -> query.marketId(marketId).maxCount(maxCount).putCursor(cursor, 0, cursor.length));
     }
 
     public static EncodedMessage encodeOrder(long orderId, String clientOrderId) {
-        return EncodedMessage.encodeMessage(new OrderQueryEncoder(), query -> query.orderId(orderId).clientOrderId(clientOrderId));
+        return EncodedMessage.encodeMessage(
+                new OrderQueryEncoder(), query -> query.orderId(orderId).clientOrderId(clientOrderId));
     }
 
     public static EncodedMessage encodeMarkets(int marketId) {
@@ -27,10 +31,13 @@ public final class Queries {
     }
 
     public static EncodedMessage encodeDepth(int marketId, int levelCount) {
-        return EncodedMessage.encodeMessage(new DepthQueryEncoder(), query -> query.marketId(marketId).levelCount(levelCount));
+        return EncodedMessage.encodeMessage(
+                new DepthQueryEncoder(), query -> query.marketId(marketId).levelCount(levelCount));
     }
 
     public static EncodedMessage encodeBook(int marketId, int maxCount, byte[] cursor) {
-        return EncodedMessage.encodeMessage(new BookQueryEncoder(), query -> query.marketId(marketId).maxCount(maxCount).putCursor(cursor, 0, cursor.length));
+        return EncodedMessage.encodeMessage(
+                new BookQueryEncoder(),
+                query -> query.marketId(marketId).maxCount(maxCount).putCursor(cursor, 0, cursor.length));
     }
 }

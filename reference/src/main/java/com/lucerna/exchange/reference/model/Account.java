@@ -1,13 +1,14 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.protocol.sbe.Side;
-import java.util.stream.Stream;
-import java.util.function.ToLongFunction;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
 /** An account. Every total is recomputed from the positions and the orders on each call. */
 final class Account {
     static final int DEFAULT_MAX_OPEN_ORDERS = 100_000;
@@ -34,7 +35,9 @@ final class Account {
     }
 
     List<Position> getNonzeroPositions() {
-        return positions.values().stream().filter(position -> position.lots != 0).toList();
+        return positions.values().stream()
+                .filter(position -> position.lots != 0)
+                .toList();
     }
 
     void addCash(long amount) {
@@ -78,7 +81,8 @@ final class Account {
     /** Returns the initial margin in {@code market} with {@code addedLots} more resting on {@code side}. */
     long computeMarketInitialMargin(Market market, Side side, long addedLots) {
         long exposureLots = Math.max(
-                computeExposureLots(market, side) + addedLots, computeExposureLots(market, Arithmetic.getOpposite(side)));
+                computeExposureLots(market, side) + addedLots,
+                computeExposureLots(market, Arithmetic.getOpposite(side)));
         return market.computeMargin(market.computeNotional(market.markTicks, exposureLots));
     }
 

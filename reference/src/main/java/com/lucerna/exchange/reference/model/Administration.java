@@ -1,14 +1,14 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import com.lucerna.exchange.reference.driver.MarketParameters;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
-import java.math.BigInteger;
 import com.lucerna.exchange.protocol.sbe.Flag;
-import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
@@ -19,9 +19,11 @@ import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
-import com.lucerna.exchange.engine.SignatureVerifier;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import java.math.BigInteger;
+import java.util.List;
+
 /** Checks and runs the administrator's signed commands. */
 final class Administration {
     private static final long MAX_NOTIONAL = 1L << 53;
@@ -34,7 +36,13 @@ final class Administration {
     private final Genesis genesis;
     private final SignatureVerifier verifier;
 
-    Administration(ExchangeState state, EventWriter events, Sessions sessions, Pricing pricing, Genesis genesis, SignatureVerifier verifier) {
+    Administration(
+            ExchangeState state,
+            EventWriter events,
+            Sessions sessions,
+            Pricing pricing,
+            Genesis genesis,
+            SignatureVerifier verifier) {
         this.state = state;
         this.events = events;
         this.sessions = sessions;
@@ -48,10 +56,13 @@ final class Administration {
         request.getSignature(signature, 0, signature.length);
         byte[] list = new byte[request.commandsLength()];
         request.getCommands(list, 0, list.length);
-        List<EncodedMessage> commands = EncodedMessage.splitList(list).orElseThrow(() -> new Rejection(ResultCode.MALFORMED));
+        List<EncodedMessage> commands =
+                EncodedMessage.splitList(list).orElseThrow(() -> new Rejection(ResultCode.MALFORMED));
         require(request.adminSequence() > state.adminSequence, ResultCode.STALE_ADMIN_SEQUENCE);
         byte[] signedBytes = AdminSignatureInput.encode(genesis.getExchangeId(), request.adminSequence(), list);
-        require(verifier.verifySignature(genesis.getAdminPublicKey(), signedBytes, signature), ResultCode.BAD_SIGNATURE);
+        require(
+                verifier.verifySignature(genesis.getAdminPublicKey(), signedBytes, signature),
+                ResultCode.BAD_SIGNATURE);
         state.adminSequence = request.adminSequence();
         for (int index = 0; index < commands.size(); index++) {
             try {
@@ -100,7 +111,8 @@ final class Administration {
         checkRange(command.accountId(), 0, ExchangeState.MAX_ID);
         require(command.maxOpenOrders() >= 0 && command.requestsPerSecond() >= 0, ResultCode.INVALID_PARAMETER);
         Account account = state.ensureAccount(command.accountId());
-        account.maxOpenOrders = command.maxOpenOrders() == 0 ? Account.DEFAULT_MAX_OPEN_ORDERS : command.maxOpenOrders();
+        account.maxOpenOrders =
+                command.maxOpenOrders() == 0 ? Account.DEFAULT_MAX_OPEN_ORDERS : command.maxOpenOrders();
         account.requestsPerSecond = command.requestsPerSecond();
     }
 
@@ -108,7 +120,9 @@ final class Administration {
         checkRange(command.keyId(), 1, ExchangeState.MAX_ID);
         require(!command.scopes().isEmpty(), ResultCode.INVALID_PARAMETER);
         require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
-        state.keys.put(command.keyId(), new ExchangeState.Key(command.keyId(), state.getAccount(command.accountId()), (byte) command.scopes().getRaw()));
+        state.keys.put(
+                command.keyId(), new ExchangeState.Key(command.keyId(), state.getAccount(command.accountId()), (byte)
+                        command.scopes().getRaw()));
     }
 
     private void revokeKey(int senderKeyId, int keyId) {
@@ -122,12 +136,17 @@ final class Administration {
     private void setMarket(MarketParameters parameters) {
         checkRanges(parameters);
         checkTiers(parameters.tiers);
-        require(parameters.symbol.matches("[!-~]+") && state.markets.values().stream()
-                        .noneMatch(other -> other.id != parameters.marketId && other.parameters.symbol.equals(parameters.symbol)),
+        require(
+                parameters.symbol.matches("[!-~]+")
+                        && state.markets.values().stream()
+                                .noneMatch(other -> other.id != parameters.marketId
+                                        && other.parameters.symbol.equals(parameters.symbol)),
                 ResultCode.INVALID_PARAMETER);
-        BigInteger[] unitAndRemainder = multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));
+        BigInteger[] unitAndRemainder =
+                multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));
         require(unitAndRemainder[1].signum() == 0, ResultCode.INVALID_PARAMETER);
-        BigInteger largestPrice = BigInteger.valueOf(MAX_NOTIONAL / parameters.maxPositionLots).divide(unitAndRemainder[0]);
+        BigInteger largestPrice =
+                BigInteger.valueOf(MAX_NOTIONAL / parameters.maxPositionLots).divide(unitAndRemainder[0]);
         long largestPriceTicks = Arithmetic.clampToRange(largestPrice, 0, Integer.MAX_VALUE);
 
         Market market = state.markets.get(parameters.marketId);
@@ -139,7 +158,8 @@ final class Administration {
             pricing.startFundingInterval(market);
         } else {
             MarketParameters previous = market.parameters;
-            require(parameters.tickSizeNanos == previous.tickSizeNanos
+            require(
+                    parameters.tickSizeNanos == previous.tickSizeNanos
                             && parameters.lotSizeNanos == previous.lotSizeNanos
                             && (parameters.maxPriceTicks == 0 || parameters.maxPriceTicks == market.maxPriceTicks)
                             && market.maxPriceTicks <= largestPriceTicks,

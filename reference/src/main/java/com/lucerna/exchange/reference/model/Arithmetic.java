@@ -1,8 +1,9 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.Arrays;
-import java.math.BigInteger;
 import com.lucerna.exchange.protocol.sbe.Side;
+import java.math.BigInteger;
+import java.util.Arrays;
+
 /** Unbounded products and divisions with a named rounding. */
 final class Arithmetic {
     static final long MILLION = 1_000_000;
@@ -42,7 +43,9 @@ final class Arithmetic {
     }
 
     static long clampToRange(BigInteger value, long minimum, long maximum) {
-        return value.max(BigInteger.valueOf(minimum)).min(BigInteger.valueOf(maximum)).longValueExact();
+        return value.max(BigInteger.valueOf(minimum))
+                .min(BigInteger.valueOf(maximum))
+                .longValueExact();
     }
 
     /** Returns the sum, or throws {@link ArithmeticException} if it does not fit in int64. */

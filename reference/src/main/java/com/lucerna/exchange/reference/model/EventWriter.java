@@ -1,26 +1,35 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
-import java.io.ByteArrayOutputStream;
 import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.FundingEventEncoder;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.PriceEventEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
+import java.io.ByteArrayOutputStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
 /** Encodes output records, and assigns the sequence numbers of the streams. */
 final class EventWriter {
     /** One side of a trade. Liquidation and deleveraging orders have id 0. */
-    record Fill(Account account, Market market, Side side, FillKind kind, long orderId, long priceTicks, long lots, long fee) {}
+    record Fill(
+            Account account,
+            Market market,
+            Side side,
+            FillKind kind,
+            long orderId,
+            long priceTicks,
+            long lots,
+            long fee) {}
 
     private final ExchangeState state;
     private final MessageWriter writer = new MessageWriter();
@@ -49,48 +58,60 @@ final class EventWriter {
     }
 
     void emitBookEvent(Order order, BookAction action, long priceTicks) {
-        emitRecord(OutputRecord.ROUTE_MARKET, order.market.id, beginMessage(new BookEventEncoder())
-                .sequence(++order.market.sequence)
-                .marketId(order.market.id)
-                .action(action)
-                .side(order.side)
-                .orderId(order.id)
-                .priceTicks(priceTicks)
-                .remainingLots(action == BookAction.REMOVE ? 0 : order.getRemainingLots()));
+        emitRecord(
+                OutputRecord.ROUTE_MARKET,
+                order.market.id,
+                beginMessage(new BookEventEncoder())
+                        .sequence(++order.market.sequence)
+                        .marketId(order.market.id)
+                        .action(action)
+                        .side(order.side)
+                        .orderId(order.id)
+                        .priceTicks(priceTicks)
+                        .remainingLots(action == BookAction.REMOVE ? 0 : order.getRemainingLots()));
     }
 
     void emitTradeEvent(Fill taker, long makerOrderId, long makerRemainingLots) {
         Market market = taker.market();
-        emitRecord(OutputRecord.ROUTE_MARKET, market.id, beginMessage(new TradeEventEncoder())
-                .sequence(++market.sequence)
-                .marketId(market.id)
-                .takerSide(taker.side())
-                .kind(taker.kind())
-                .makerOrderId(makerOrderId)
-                .takerOrderId(taker.orderId())
-                .priceTicks(taker.priceTicks())
-                .lots(taker.lots())
-                .makerRemainingLots(makerRemainingLots)
-                .timeMs(state.nowMs));
+        emitRecord(
+                OutputRecord.ROUTE_MARKET,
+                market.id,
+                beginMessage(new TradeEventEncoder())
+                        .sequence(++market.sequence)
+                        .marketId(market.id)
+                        .takerSide(taker.side())
+                        .kind(taker.kind())
+                        .makerOrderId(makerOrderId)
+                        .takerOrderId(taker.orderId())
+                        .priceTicks(taker.priceTicks())
+                        .lots(taker.lots())
+                        .makerRemainingLots(makerRemainingLots)
+                        .timeMs(state.nowMs));
     }
 
     void emitPriceEvent(Market market) {
-        emitRecord(OutputRecord.ROUTE_MARKET, market.id, beginMessage(new PriceEventEncoder())
-                .sequence(++market.sequence)
-                .marketId(market.id)
-                .mode(market.mode)
-                .indexPriceTicks(market.indexTicks)
-                .markPriceTicks(market.markTicks)
-                .timeMs(state.nowMs));
+        emitRecord(
+                OutputRecord.ROUTE_MARKET,
+                market.id,
+                beginMessage(new PriceEventEncoder())
+                        .sequence(++market.sequence)
+                        .marketId(market.id)
+                        .mode(market.mode)
+                        .indexPriceTicks(market.indexTicks)
+                        .markPriceTicks(market.markTicks)
+                        .timeMs(state.nowMs));
     }
 
     void emitFundingEvent(Market market) {
-        emitRecord(OutputRecord.ROUTE_MARKET, market.id, beginMessage(new FundingEventEncoder())
-                .sequence(++market.sequence)
-                .marketId(market.id)
-                .ratePpb(market.fundingRatePpb)
-                .indexPriceTicks(market.indexTicks)
-                .timeMs(state.nowMs));
+        emitRecord(
+                OutputRecord.ROUTE_MARKET,
+                market.id,
+                beginMessage(new FundingEventEncoder())
+                        .sequence(++market.sequence)
+                        .marketId(market.id)
+                        .ratePpb(market.fundingRatePpb)
+                        .indexPriceTicks(market.indexTicks)
+                        .timeMs(state.nowMs));
     }
 
     void emitOrderEvent(Order order, OrderReason reason) {
@@ -114,31 +135,37 @@ final class EventWriter {
     void emitFillEvent(Fill fill, long realizedPnl) {
         Account account = fill.account();
         Position position = account.getPosition(fill.market());
-        emitRecord(OutputRecord.ROUTE_ACCOUNT, account.id, beginMessage(new FillEventEncoder())
-                .sequence(++account.sequence)
-                .accountId(account.id)
-                .marketId(fill.market().id)
-                .side(fill.side())
-                .kind(fill.kind())
-                .tradeId(fill.market().sequence)
-                .orderId(fill.orderId())
-                .priceTicks(fill.priceTicks())
-                .lots(fill.lots())
-                .fee(fill.fee())
-                .realizedPnl(realizedPnl)
-                .positionLots(position.lots)
-                .positionCost(position.cost)
-                .cash(account.cash)
-                .timeMs(state.nowMs));
+        emitRecord(
+                OutputRecord.ROUTE_ACCOUNT,
+                account.id,
+                beginMessage(new FillEventEncoder())
+                        .sequence(++account.sequence)
+                        .accountId(account.id)
+                        .marketId(fill.market().id)
+                        .side(fill.side())
+                        .kind(fill.kind())
+                        .tradeId(fill.market().sequence)
+                        .orderId(fill.orderId())
+                        .priceTicks(fill.priceTicks())
+                        .lots(fill.lots())
+                        .fee(fill.fee())
+                        .realizedPnl(realizedPnl)
+                        .positionLots(position.lots)
+                        .positionCost(position.cost)
+                        .cash(account.cash)
+                        .timeMs(state.nowMs));
     }
 
     void emitBalanceEvent(Account account, int marketId, BalanceReason reason, long amount) {
-        emitRecord(OutputRecord.ROUTE_ACCOUNT, account.id, beginMessage(new BalanceEventEncoder())
-                .sequence(++account.sequence)
-                .marketId(marketId)
-                .reason(reason)
-                .amount(amount)
-                .cash(account.cash)
-                .timeMs(state.nowMs));
+        emitRecord(
+                OutputRecord.ROUTE_ACCOUNT,
+                account.id,
+                beginMessage(new BalanceEventEncoder())
+                        .sequence(++account.sequence)
+                        .marketId(marketId)
+                        .reason(reason)
+                        .amount(amount)
+                        .cash(account.cash)
+                        .timeMs(state.nowMs));
     }
 }

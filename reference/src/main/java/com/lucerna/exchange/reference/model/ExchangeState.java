@@ -1,18 +1,19 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import com.lucerna.exchange.protocol.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+
 /** All state of the naive engine. */
 final class ExchangeState {
     static final int MAX_ID = (1 << 22) - 1;
@@ -57,7 +58,8 @@ final class ExchangeState {
     }
 
     Account getAccount(int accountId) {
-        return Optional.ofNullable(accounts.get(accountId)).orElseThrow(() -> new Rejection(ResultCode.UNKNOWN_ACCOUNT));
+        return Optional.ofNullable(accounts.get(accountId))
+                .orElseThrow(() -> new Rejection(ResultCode.UNKNOWN_ACCOUNT));
     }
 
     Market getMarket(int marketId) {
@@ -75,10 +77,14 @@ final class ExchangeState {
             return Optional.ofNullable(account.ordersByClientId.get(clientOrderId));
         }
         return Optional.ofNullable(account.openOrders.get(orderId))
-                .or(() -> account.ordersByClientId.values().stream().filter(order -> order.id == orderId).findAny());
+                .or(() -> account.ordersByClientId.values().stream()
+                        .filter(order -> order.id == orderId)
+                        .findAny());
     }
 
     long computeOpenInterestLots(Market market) {
-        return accounts.values().stream().mapToLong(account -> Math.max(0, account.getPosition(market).lots)).sum();
+        return accounts.values().stream()
+                .mapToLong(account -> Math.max(0, account.getPosition(market).lots))
+                .sum();
     }
 }

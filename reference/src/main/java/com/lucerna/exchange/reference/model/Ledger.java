@@ -1,16 +1,18 @@
 package com.lucerna.exchange.reference.model;
 
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
-import java.math.BigInteger;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
-import java.util.Map;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import java.math.BigInteger;
+import java.util.Map;
 import java.util.TreeMap;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+
 /** Moves money: deposits, withdrawals, fills, funding payments and insurance. */
 final class Ledger {
     private final ExchangeState state;
@@ -43,9 +45,11 @@ final class Ledger {
         require(!state.areWithdrawalsPaused, ResultCode.WITHDRAWALS_PAUSED);
         require(amount > 0, ResultCode.INVALID_AMOUNT);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
-        require(account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
+        require(
+                account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
                 ResultCode.MARKET_MODE);
-        require(amount <= Math.min(account.computeWithdrawable(), state.depositedTotal - state.withdrawnTotal),
+        require(
+                amount <= Math.min(account.computeWithdrawable(), state.depositedTotal - state.withdrawnTotal),
                 ResultCode.INSUFFICIENT_FUNDS);
         state.withdrawnTotal += amount;
         account.withdrawnTotal += amount;
@@ -56,7 +60,9 @@ final class Ledger {
     void settleFunding(Account account, Position position) {
         Market market = position.market;
         long payment = position.computeFundingPayment();
-        market.fundingDust += multiply(payment, Arithmetic.BILLION).subtract(position.computeExactFunding()).longValueExact();
+        market.fundingDust += multiply(payment, Arithmetic.BILLION)
+                .subtract(position.computeExactFunding())
+                .longValueExact();
         state.fund.addCash(market.fundingDust / Arithmetic.BILLION);
         market.fundingDust %= Arithmetic.BILLION;
         position.fundingIndex = market.fundingIndex;
@@ -99,14 +105,17 @@ final class Ledger {
         for (Account account : state.accounts.values()) {
             surplus = surplus.add(multiply(account.cash, Arithmetic.BILLION));
             for (Position position : account.getNonzeroPositions()) {
-                surplus = surplus.subtract(multiply(position.cost, Arithmetic.BILLION)).subtract(position.computeExactFunding());
+                surplus = surplus.subtract(multiply(position.cost, Arithmetic.BILLION))
+                        .subtract(position.computeExactFunding());
                 netLots.merge(position.market.id, position.lots, Long::sum);
             }
         }
         for (Market market : state.markets.values()) {
             surplus = surplus.add(BigInteger.valueOf(market.fundingDust));
         }
-        if (surplus.signum() != 0 || state.fund.cash < 0 || netLots.values().stream().anyMatch(lots -> lots != 0)) {
+        if (surplus.signum() != 0
+                || state.fund.cash < 0
+                || netLots.values().stream().anyMatch(lots -> lots != 0)) {
             throw new IllegalStateException("ledger invariant violated: surplusNanoUnits=" + surplus + " fundCash="
                     + state.fund.cash + " netLotsByMarket=" + netLots);
         }

@@ -1,14 +1,16 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.ArrayList;
+import static com.lucerna.exchange.reference.model.Arithmetic.divideCeil;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+
+import com.lucerna.exchange.protocol.sbe.FillKind;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import com.lucerna.exchange.protocol.sbe.FillKind;
 import java.util.List;
 import java.util.Map;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
-import static com.lucerna.exchange.reference.model.Arithmetic.divideCeil;
+
 /** Runs one liquidation order, in the book or against the deleveraging queue. */
 final class Liquidation {
     private static final int MAX_STEPS = 64;
@@ -29,22 +31,29 @@ final class Liquidation {
 
     /** Returns the number of steps, which is 0 only if the order is blocked. */
     int runLiquidationOrder(Account account) {
-        Position position = Collections.max(account.getNonzeroPositions(),
-                Comparator.comparingLong(Position::computeNotional).thenComparingInt(candidate -> -candidate.market.id));
+        Position position = Collections.max(
+                account.getNonzeroPositions(),
+                Comparator.comparingLong(Position::computeNotional)
+                        .thenComparingInt(candidate -> -candidate.market.id));
         Market market = position.market;
         int sign = Long.signum(position.lots);
         long equity = account.computeEquity();
         long tickValue = market.computeNotional(1, Math.abs(position.lots));
-        BigInteger deficitTicks = divideCeil(multiply(Math.max(0, -equity), market.markTicks), account.computeGrossNotional());
+        BigInteger deficitTicks =
+                divideCeil(multiply(Math.max(0, -equity), market.markTicks), account.computeGrossNotional());
         long bankruptcyTicks = market.offsetPrice(market.markTicks, deficitTicks.multiply(BigInteger.valueOf(sign)));
-        long lossLimitTicks = market.offsetPrice(bankruptcyTicks, multiply(-sign, Math.addExact(Math.max(0, equity), state.fund.cash) / tickValue));
+        long lossLimitTicks = market.offsetPrice(
+                bankruptcyTicks, multiply(-sign, Math.addExact(Math.max(0, equity), state.fund.cash) / tickValue));
 
         var order = new Order(account, market, Arithmetic.getOpposite(position.getSide()));
         long slippageLimitTicks = market.computeEdgePrice(order.side, market.parameters.liquidationSlippagePpm);
-        order.priceTicks = sign > 0 ? Math.max(lossLimitTicks, slippageLimitTicks) : Math.min(lossLimitTicks, slippageLimitTicks);
-        boolean isInBook = market.findReachedOrders(order.side, order.priceTicks).findAny().isPresent();
+        order.priceTicks =
+                sign > 0 ? Math.max(lossLimitTicks, slippageLimitTicks) : Math.min(lossLimitTicks, slippageLimitTicks);
+        boolean isInBook =
+                market.findReachedOrders(order.side, order.priceTicks).findAny().isPresent();
         if (!isInBook) {
-            boolean isFundSufficient = state.fund.cash >= Math.multiplyExact(Math.abs(bankruptcyTicks - market.markTicks), tickValue);
+            boolean isFundSufficient =
+                    state.fund.cash >= Math.multiplyExact(Math.abs(bankruptcyTicks - market.markTicks), tickValue);
             order.priceTicks = isFundSufficient ? market.markTicks : bankruptcyTicks;
         }
 
@@ -53,12 +62,15 @@ final class Liquidation {
         while (stepCount < MAX_STEPS
                 && position.lots != 0
                 && account.computeEquity() < account.computeMaintenanceMargin()
-                && (isInBook ? stepInBook(order, bankruptcyTicks, counterparties) : stepInQueue(order, bankruptcyTicks, counterparties))) {
+                && (isInBook
+                        ? stepInBook(order, bankruptcyTicks, counterparties)
+                        : stepInQueue(order, bankruptcyTicks, counterparties))) {
             stepCount++;
         }
         counterparties.forEach(counterparty -> registry.trimReduceOnlyOrders(counterparty, market));
         if (stepCount == 0) {
-            account.getNonzeroPositions().forEach(blocked -> blocked.market.requestedQueues.add(Arithmetic.getOpposite(blocked.getSide())));
+            account.getNonzeroPositions()
+                    .forEach(blocked -> blocked.market.requestedQueues.add(Arithmetic.getOpposite(blocked.getSide())));
         }
         return stepCount;
     }
@@ -67,20 +79,31 @@ final class Liquidation {
     private boolean stepInBook(Order order, long bankruptcyTicks, List<Account> counterparties) {
         Market market = order.market;
         Account account = order.account;
-        Order maker = market.findReachedOrders(order.side, order.priceTicks).findFirst().orElse(null);
+        Order maker = market.findReachedOrders(order.side, order.priceTicks)
+                .findFirst()
+                .orElse(null);
         if (maker == null) {
             return false;
         }
         Matching.Step step = matching.planStep(
-                order, account, Math.abs(account.getPosition(market).lots), maker, maker.account, maker.getRemainingLots());
+                order,
+                account,
+                Math.abs(account.getPosition(market).lots),
+                maker,
+                maker.account,
+                maker.getRemainingLots());
         if (step.removeReason() != null) {
             registry.removeOrder(maker, step.removeReason());
             return true;
         }
-        long fullPenalty = Arithmetic.applyPpmCeil(market.computeNotional(maker.priceTicks, step.lots()), market.parameters.liquidationPenaltyPpm);
-        long equityAfterFill = account.simulateFill(market, order.side, maker.priceTicks, step.lots(), 0).computeEquity();
-        long penalty = state.fund.cash > ExchangeState.BALANCE_LIMIT ? 0 : Math.min(fullPenalty, Math.max(0, equityAfterFill));
-        var fill = new EventWriter.Fill(account, market, order.side, FillKind.LIQUIDATION, 0, maker.priceTicks, step.lots(), penalty);
+        long fullPenalty = Arithmetic.applyPpmCeil(
+                market.computeNotional(maker.priceTicks, step.lots()), market.parameters.liquidationPenaltyPpm);
+        long equityAfterFill = account.simulateFill(market, order.side, maker.priceTicks, step.lots(), 0)
+                .computeEquity();
+        long penalty =
+                state.fund.cash > ExchangeState.BALANCE_LIMIT ? 0 : Math.min(fullPenalty, Math.max(0, equityAfterFill));
+        var fill = new EventWriter.Fill(
+                account, market, order.side, FillKind.LIQUIDATION, 0, maker.priceTicks, step.lots(), penalty);
         matching.executeTrade(maker, fill);
         coverShortfall(fill, bankruptcyTicks);
         counterparties.add(maker.account);
@@ -94,16 +117,27 @@ final class Liquidation {
         if (scores.isEmpty()) {
             return false;
         }
-        Account counterparty = state.getAccount(Collections.max(scores.entrySet(),
-                Map.Entry.<Integer, Long>comparingByValue().thenComparingInt(entry -> -entry.getKey())).getKey());
-        long lots = Math.min(Math.abs(order.account.getPosition(market).lots), Math.abs(counterparty.getPosition(market).lots));
-        var fill = new EventWriter.Fill(order.account, market, order.side, FillKind.DELEVERAGE, 0, order.priceTicks, lots, 0);
+        Account counterparty = state.getAccount(Collections.max(
+                        scores.entrySet(),
+                        Map.Entry.<Integer, Long>comparingByValue().thenComparingInt(entry -> -entry.getKey()))
+                .getKey());
+        long lots = Math.min(
+                Math.abs(order.account.getPosition(market).lots), Math.abs(counterparty.getPosition(market).lots));
+        var fill = new EventWriter.Fill(
+                order.account, market, order.side, FillKind.DELEVERAGE, 0, order.priceTicks, lots, 0);
         state.fillCount++;
         state.deleverageCount++;
         state.isScanRequested = true;
         events.emitTradeEvent(fill, 0, 0);
         ledger.applyFill(new EventWriter.Fill(
-                counterparty, market, Arithmetic.getOpposite(order.side), FillKind.DELEVERAGE, 0, order.priceTicks, lots, 0));
+                counterparty,
+                market,
+                Arithmetic.getOpposite(order.side),
+                FillKind.DELEVERAGE,
+                0,
+                order.priceTicks,
+                lots,
+                0));
         ledger.applyFill(fill);
         coverShortfall(fill, bankruptcyTicks);
         counterparties.add(counterparty);
@@ -112,6 +146,7 @@ final class Liquidation {
 
     private void coverShortfall(EventWriter.Fill fill, long bankruptcyTicks) {
         long shortfallTicks = Arithmetic.getSign(fill.side()) * (fill.priceTicks() - bankruptcyTicks);
-        ledger.payInsurance(fill.account(), fill.market().id, fill.market().computeNotional(shortfallTicks, fill.lots()));
+        ledger.payInsurance(
+                fill.account(), fill.market().id, fill.market().computeNotional(shortfallTicks, fill.lots()));
     }
 }

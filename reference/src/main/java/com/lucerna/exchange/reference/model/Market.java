@@ -1,21 +1,23 @@
 package com.lucerna.exchange.reference.model;
 
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.MarketParameters;
-import java.util.ArrayList;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.util.NavigableSet;
 import java.util.Set;
-import com.lucerna.exchange.protocol.sbe.Side;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import java.util.stream.Stream;
+
 /** A listed market: its parameters, book, prices and funding. */
 final class Market {
     /** The last report of one oracle key. */
@@ -109,7 +111,8 @@ final class Market {
 
     /** Returns the worst price for an order on {@code side} within {@code distancePpm} of the mark. */
     long computeEdgePrice(Side side, int distancePpm) {
-        return offsetPrice(markTicks, multiply(Arithmetic.getSign(side), Arithmetic.applyPpmFloor(markTicks, distancePpm)));
+        return offsetPrice(
+                markTicks, multiply(Arithmetic.getSign(side), Arithmetic.applyPpmFloor(markTicks, distancePpm)));
     }
 
     boolean isFresh(long timeMs, long nowMs) {

@@ -1,22 +1,24 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.ArrayList;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.FillKind;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Executes orders against the book, step by step. */
 final class Matching {
     private static final int MAX_STEPS = 512;
 
     /** What one step does: it removes the maker order, stops the taker, both, or trades {@code lots}. */
-    record Step(@Nullable OrderReason removeReason, @Nullable OrderReason stopReason, long lots) {
+    record Step(
+            @Nullable OrderReason removeReason, @Nullable OrderReason stopReason, long lots) {
         static Step createRemoval(OrderReason reason) {
             return new Step(reason, null, 0);
         }
@@ -45,7 +47,8 @@ final class Matching {
         OrderReason stopReason = null;
         int stepCount = 0;
         while (stopReason == null && order.getRemainingLots() > 0) {
-            Optional<Order> reachedOrder = order.market.findReachedOrders(order.side, order.priceTicks).findFirst();
+            Optional<Order> reachedOrder =
+                    order.market.findReachedOrders(order.side, order.priceTicks).findFirst();
             if (reachedOrder.isEmpty()) {
                 break;
             }
@@ -55,14 +58,24 @@ final class Matching {
             }
             stepCount++;
             Order maker = reachedOrder.get();
-            Step step = planStep(order, order.account, order.getRemainingLots(), maker, maker.account, maker.getRemainingLots());
+            Step step = planStep(
+                    order, order.account, order.getRemainingLots(), maker, maker.account, maker.getRemainingLots());
             stopReason = step.stopReason();
             if (step.removeReason() != null) {
                 registry.removeOrder(maker, step.removeReason());
             } else if (step.lots() > 0) {
                 recordFill(order, maker.priceTicks, step.lots());
-                executeTrade(maker, new EventWriter.Fill(order.account, order.market, order.side, FillKind.TAKER, order.id,
-                        maker.priceTicks, step.lots(), computeTakerFee(maker, step.lots())));
+                executeTrade(
+                        maker,
+                        new EventWriter.Fill(
+                                order.account,
+                                order.market,
+                                order.side,
+                                FillKind.TAKER,
+                                order.id,
+                                maker.priceTicks,
+                                step.lots(),
+                                computeTakerFee(maker, step.lots())));
                 tradedAccounts.add(maker.account);
             }
         }
@@ -72,7 +85,8 @@ final class Matching {
         return stepCount;
     }
 
-    private void finishOrder(Order order, @Nullable OrderReason stopReason, OrderReason restReason, long listedPriceTicks) {
+    private void finishOrder(
+            Order order, @Nullable OrderReason stopReason, OrderReason restReason, long listedPriceTicks) {
         if (stopReason == null && order.getRemainingLots() > 0 && order.canRest()) {
             order.status = OrderStatus.OPEN;
             events.emitBookEvent(order, BookAction.ADD, order.priceTicks);
@@ -87,7 +101,8 @@ final class Matching {
         if (order.getRemainingLots() == 0) {
             registry.closeOrder(order, OrderStatus.FILLED, OrderReason.TRADED);
         } else {
-            registry.closeOrder(order, OrderStatus.CANCELLED, stopReason == null ? OrderReason.UNFILLED_REMAINDER : stopReason);
+            registry.closeOrder(
+                    order, OrderStatus.CANCELLED, stopReason == null ? OrderReason.UNFILLED_REMAINDER : stopReason);
         }
     }
 
@@ -97,7 +112,8 @@ final class Matching {
         Account takerCopy = order.account;
         long remainingLots = quantityLots;
         int stepCount = 0;
-        for (Order maker : order.market.findReachedOrders(order.side, priceTicks).toList()) {
+        for (Order maker :
+                order.market.findReachedOrders(order.side, priceTicks).toList()) {
             long makerLots = maker.getRemainingLots();
             while (makerLots > 0 && remainingLots > 0) {
                 Account makerCopy = makerCopies.getOrDefault(maker.account.id, maker.account);
@@ -109,9 +125,12 @@ final class Matching {
                     break;
                 }
                 long lots = step.lots();
-                makerCopies.put(maker.account.id, makerCopy.simulateFill(
-                        order.market, maker.side, maker.priceTicks, lots, computeMakerFee(maker, lots, false)));
-                takerCopy = takerCopy.simulateFill(order.market, order.side, maker.priceTicks, lots, computeTakerFee(maker, lots));
+                makerCopies.put(
+                        maker.account.id,
+                        makerCopy.simulateFill(
+                                order.market, maker.side, maker.priceTicks, lots, computeMakerFee(maker, lots, false)));
+                takerCopy = takerCopy.simulateFill(
+                        order.market, order.side, maker.priceTicks, lots, computeTakerFee(maker, lots));
                 makerLots -= lots;
                 remainingLots -= lots;
             }
@@ -120,7 +139,8 @@ final class Matching {
     }
 
     /** Decides one step without changing anything. A {@code taker} with a liquidating account is a liquidation order. */
-    Step planStep(Order taker, Account takerAccount, long takerLots, Order maker, Account makerAccount, long makerLots) {
+    Step planStep(
+            Order taker, Account takerAccount, long takerLots, Order maker, Account makerAccount, long makerLots) {
         Optional<OrderReason> lapseReason = registry.findLapseReason(maker);
         if (lapseReason.isPresent()) {
             return Step.createRemoval(lapseReason.get());
@@ -142,7 +162,8 @@ final class Matching {
         if (!isFillAllowed(makerAccount, maker, maker.priceTicks, lots, computeMakerFee(maker, lots, isLiquidation))) {
             return Step.createRemoval(OrderReason.MARGIN);
         }
-        if (!isLiquidation && !isFillAllowed(takerAccount, taker, maker.priceTicks, lots, computeTakerFee(maker, lots))) {
+        if (!isLiquidation
+                && !isFillAllowed(takerAccount, taker, maker.priceTicks, lots, computeTakerFee(maker, lots))) {
             return new Step(null, OrderReason.MARGIN, 0);
         }
         return new Step(null, null, lots);
@@ -155,7 +176,8 @@ final class Matching {
         long maintenanceMargin = filled.computeMaintenanceMargin();
         if (lots <= account.getPosition(market).getReducibleLots(order.side)) {
             return equity >= 0
-                    && equity - maintenanceMargin >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
+                    && equity - maintenanceMargin
+                            >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
         }
         return Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
                 && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;
@@ -167,8 +189,15 @@ final class Matching {
         state.fillCount++;
         maker.market.lastPriceTicks = maker.priceTicks;
         events.emitTradeEvent(takerFill, maker.id, maker.getRemainingLots());
-        ledger.applyFill(new EventWriter.Fill(maker.account, maker.market, maker.side, FillKind.MAKER, maker.id,
-                maker.priceTicks, lots, computeMakerFee(maker, lots, takerFill.kind() == FillKind.LIQUIDATION)));
+        ledger.applyFill(new EventWriter.Fill(
+                maker.account,
+                maker.market,
+                maker.side,
+                FillKind.MAKER,
+                maker.id,
+                maker.priceTicks,
+                lots,
+                computeMakerFee(maker, lots, takerFill.kind() == FillKind.LIQUIDATION)));
         if (maker.getRemainingLots() == 0) {
             maker.market.getBook(maker.side).remove(maker);
             registry.closeOrder(maker, OrderStatus.FILLED, OrderReason.TRADED);
@@ -184,11 +213,13 @@ final class Matching {
     }
 
     private static long computeMakerFee(Order maker, long lots, boolean isLiquidation) {
-        long fee = Arithmetic.applyPpmCeil(maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.makerFeePpm);
+        long fee = Arithmetic.applyPpmCeil(
+                maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.makerFeePpm);
         return isLiquidation ? Math.max(0, fee) : fee;
     }
 
     private static long computeTakerFee(Order maker, long lots) {
-        return Arithmetic.applyPpmCeil(maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.takerFeePpm);
+        return Arithmetic.applyPpmCeil(
+                maker.market.computeNotional(maker.priceTicks, lots), maker.market.parameters.takerFeePpm);
     }
 }

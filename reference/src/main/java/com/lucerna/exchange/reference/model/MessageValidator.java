@@ -1,21 +1,16 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
-import java.util.Arrays;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import org.agrona.DirectBuffer;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.GroupSizeEncodingDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
-import org.agrona.sbe.MessageDecoderFlyweight;
-import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.Messages;
-import org.jspecify.annotations.Nullable;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
@@ -25,6 +20,12 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.jspecify.annotations.Nullable;
+
 /** Decides whether a message is well formed, by decoding it from a bounds-checked copy. */
 final class MessageValidator {
     private static final int DEFINED_ORDER_FLAGS = 0b111;
@@ -48,7 +49,8 @@ final class MessageValidator {
         }
         try {
             int tailOffset = Messages.HEADER_BYTES + decoder.sbeBlockLength();
-            boolean isWellFormed = tailOffset + measureTail(decoder, buffer, tailOffset) == message.getLength() && hasDefinedValues(decoder);
+            boolean isWellFormed = tailOffset + measureTail(decoder, buffer, tailOffset) == message.getLength()
+                    && hasDefinedValues(decoder);
             return isWellFormed ? decoder : null;
         } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
             // The generated decoders throw these for a truncated message and for an undefined enum value.
@@ -59,11 +61,15 @@ final class MessageValidator {
     /** Returns the declared length of the group or variable-length field after the block, or -1 for a wrong group. */
     private static int measureTail(MessageDecoderFlyweight decoder, DirectBuffer buffer, int offset) {
         return switch (decoder) {
-            case PlaceOrderDecoder _, PlaceConditionalOrderDecoder _, CancelOrderDecoder _, AmendOrderDecoder _, OrderQueryDecoder _ ->
-                1 + Byte.toUnsignedInt(buffer.getByte(offset));
+            case PlaceOrderDecoder _,
+                    PlaceConditionalOrderDecoder _,
+                    CancelOrderDecoder _,
+                    AmendOrderDecoder _,
+                    OrderQueryDecoder _ -> 1 + Byte.toUnsignedInt(buffer.getByte(offset));
             case AdministerDecoder _, RequestsInputDecoder _, OrdersQueryDecoder _, BookQueryDecoder _ ->
                 Short.BYTES + MessageList.getMessageLength(buffer, offset);
-            case ReportPricesDecoder _ -> measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
+            case ReportPricesDecoder _ ->
+                measureGroup(buffer, offset, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
             case SetMarketDecoder _ -> measureGroup(buffer, offset, SetMarketDecoder.TiersDecoder.sbeBlockLength());
             default -> 0;
         };
@@ -78,16 +84,26 @@ final class MessageValidator {
         return switch (decoder) {
             case PlaceOrderDecoder order ->
                 (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
-                        && areDefined(order.side().value(), order.timeInForce().value(), order.selfTrade().value());
+                        && areDefined(
+                                order.side().value(),
+                                order.timeInForce().value(),
+                                order.selfTrade().value());
             case PlaceConditionalOrderDecoder order ->
                 (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
-                        && areDefined(order.side().value(), order.timeInForce().value(), order.selfTrade().value(), order.triggerKind().value());
+                        && areDefined(
+                                order.side().value(),
+                                order.timeInForce().value(),
+                                order.selfTrade().value(),
+                                order.triggerKind().value());
             case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
             case SetMarketModeDecoder command -> areDefined(command.mode().value());
-            case SetWithdrawalsPausedDecoder command -> areDefined(command.isPaused().value());
-            case LoginInputDecoder input -> areDefined(input.cancelOnDisconnect().value());
-            case DisconnectInputDecoder input -> areDefined(input.isCleanLogout().value());
+            case SetWithdrawalsPausedDecoder command ->
+                areDefined(command.isPaused().value());
+            case LoginInputDecoder input ->
+                areDefined(input.cancelOnDisconnect().value());
+            case DisconnectInputDecoder input ->
+                areDefined(input.isCleanLogout().value());
             default -> true;
         };
     }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+
 /** An order, from its validation until it is forgotten. */
 final class Order {
     final Account account;

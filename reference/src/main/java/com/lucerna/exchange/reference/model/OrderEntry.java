@@ -1,20 +1,22 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.reference.driver.OrderRequest;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import java.util.Comparator;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /** Validates and runs the commands that place, amend and cancel orders, and fires triggers. */
 final class OrderEntry {
     private static final int MAX_OPEN_ORDERS = 1 << 28;
@@ -78,16 +80,27 @@ final class OrderEntry {
         Market market = order.market;
         Account account = order.account;
         boolean hasTrigger = order.triggerKind != TriggerKind.NONE;
-        require(market.mode == MarketMode.OPEN || (market.mode == MarketMode.POST_ONLY && order.isPostOnly), ResultCode.MARKET_MODE);
-        require(Arithmetic.isInRange(order.quantityLots, 1, market.parameters.maxOrderLots), ResultCode.INVALID_QUANTITY);
+        require(
+                market.mode == MarketMode.OPEN || (market.mode == MarketMode.POST_ONLY && order.isPostOnly),
+                ResultCode.MARKET_MODE);
+        require(
+                Arithmetic.isInRange(order.quantityLots, 1, market.parameters.maxOrderLots),
+                ResultCode.INVALID_QUANTITY);
         require(order.isMarket || market.isValidPrice(order.priceTicks), ResultCode.INVALID_PRICE);
-        require(order.timeInForce == TimeInForce.GTD ? order.expireTimeMs > state.nowMs : order.expireTimeMs == 0, ResultCode.INVALID_EXPIRY);
+        require(
+                order.timeInForce == TimeInForce.GTD ? order.expireTimeMs > state.nowMs : order.expireTimeMs == 0,
+                ResultCode.INVALID_EXPIRY);
         require(market.markTicks != 0, ResultCode.NO_MARK_PRICE);
-        require(hasTrigger ? market.isValidPrice(order.triggerPriceTicks) && !order.isTriggerReached() : order.triggerPriceTicks == 0,
+        require(
+                hasTrigger
+                        ? market.isValidPrice(order.triggerPriceTicks) && !order.isTriggerReached()
+                        : order.triggerPriceTicks == 0,
                 ResultCode.INVALID_TRIGGER);
         require(!account.isLiquidating, ResultCode.IN_LIQUIDATION);
         if (order.canRest() || hasTrigger) {
-            require(account.openOrders.size() < account.maxOpenOrders && state.openOrders.size() < MAX_OPEN_ORDERS, ResultCode.LIMIT_EXCEEDED);
+            require(
+                    account.openOrders.size() < account.maxOpenOrders && state.openOrders.size() < MAX_OPEN_ORDERS,
+                    ResultCode.LIMIT_EXCEEDED);
         }
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
     }
@@ -95,17 +108,23 @@ final class OrderEntry {
     /** Runs the entry checks, and then gives the order its effective price and quantity. */
     private void admitOrder(Order order) {
         Market market = order.market;
-        long priceTicks = order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
+        long priceTicks =
+                order.isMarket ? market.computeEdgePrice(order.side, market.parameters.priceBandPpm) : order.priceTicks;
         long quantityLots = order.quantityLots;
         checkPriceBand(order, priceTicks);
         if (order.isReduceOnly) {
-            quantityLots = Math.min(quantityLots, order.account.getPosition(market).getReducibleLots(order.side));
+            quantityLots =
+                    Math.min(quantityLots, order.account.getPosition(market).getReducibleLots(order.side));
             require(quantityLots > 0, ResultCode.REDUCE_ONLY_WOULD_INCREASE);
-            long restingCount = order.account.findRestingOrders(market).filter(resting -> resting.isReduceOnly).count();
+            long restingCount = order.account
+                    .findRestingOrders(market)
+                    .filter(resting -> resting.isReduceOnly)
+                    .count();
             require(!order.canRest() || restingCount < MAX_RESTING_REDUCE_ONLY_ORDERS, ResultCode.LIMIT_EXCEEDED);
         }
         checkAddedRisk(order, priceTicks, quantityLots);
-        require(order.timeInForce != TimeInForce.FOK || matching.canFillWhole(order, priceTicks, quantityLots),
+        require(
+                order.timeInForce != TimeInForce.FOK || matching.canFillWhole(order, priceTicks, quantityLots),
                 ResultCode.FILL_OR_KILL_UNFILLED);
         order.priceTicks = priceTicks;
         order.quantityLots = quantityLots;
@@ -124,15 +143,21 @@ final class OrderEntry {
             long exposureLots = account.computeExposureLots(market, order.side) + addedLots;
             long capLots = market.parameters.maxOpenInterestLots;
             require(exposureLots <= market.parameters.maxPositionLots, ResultCode.LIMIT_EXCEEDED);
-            require(exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots, ResultCode.LIMIT_EXCEEDED);
+            require(
+                    exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots,
+                    ResultCode.LIMIT_EXCEEDED);
         }
         if (order.isPostOnly || market.mode == MarketMode.POST_ONLY) {
-            require(market.findReachedOrders(order.side, priceTicks).findAny().isEmpty(), ResultCode.POST_ONLY_WOULD_CROSS);
+            require(
+                    market.findReachedOrders(order.side, priceTicks).findAny().isEmpty(),
+                    ResultCode.POST_ONLY_WOULD_CROSS);
         }
         if (!order.isReduceOnly) {
             long addedMargin = account.computeMarketInitialMargin(market, order.side, addedLots)
                     - account.computeMarketInitialMargin(market, order.side, 0);
-            require(addedMargin <= 0 || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
+            require(
+                    addedMargin <= 0
+                            || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
                     ResultCode.INSUFFICIENT_MARGIN);
         }
     }
@@ -154,12 +179,15 @@ final class OrderEntry {
         Market market = order.market;
         require(order.status == OrderStatus.OPEN, ResultCode.INVALID_TRIGGER);
         require(market.isAcceptingOrders(), ResultCode.MARKET_MODE);
-        require(Arithmetic.isInRange(command.quantityLots(), 0, market.parameters.maxOrderLots), ResultCode.INVALID_QUANTITY);
+        require(
+                Arithmetic.isInRange(command.quantityLots(), 0, market.parameters.maxOrderLots),
+                ResultCode.INVALID_QUANTITY);
         long priceTicks = command.priceTicks() == 0 ? order.priceTicks : command.priceTicks();
         long quantityLots = command.quantityLots() == 0 ? order.quantityLots : command.quantityLots();
         require(market.isValidPrice(priceTicks), ResultCode.INVALID_PRICE);
         if (order.isReduceOnly) {
-            quantityLots = Math.min(quantityLots, order.filledLots + account.getPosition(market).getReducibleLots(order.side));
+            quantityLots = Math.min(
+                    quantityLots, order.filledLots + account.getPosition(market).getReducibleLots(order.side));
         }
         if (quantityLots <= order.filledLots) {
             registry.removeOrder(order, OrderReason.AMENDED);
@@ -179,13 +207,17 @@ final class OrderEntry {
 
     Outcome massCancelOrders(Account account, MassCancelDecoder command) {
         state.selectMarkets(command.marketId());
-        return Outcome.createFromCode(ResultCode.OK, registry.voidOrders(account, command.marketId(), command.side(), OrderReason.MASS_CANCEL));
+        return Outcome.createFromCode(
+                ResultCode.OK,
+                registry.voidOrders(account, command.marketId(), command.side(), OrderReason.MASS_CANCEL));
     }
 
     /** Returns the orders whose trigger is due, in firing order. */
     List<Order> findDueTriggers() {
         return state.openOrders.values().stream()
-                .filter(order -> order.status == OrderStatus.UNTRIGGERED && order.market.isLive(state.nowMs) && order.isTriggerReached())
+                .filter(order -> order.status == OrderStatus.UNTRIGGERED
+                        && order.market.isLive(state.nowMs)
+                        && order.isTriggerReached())
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
                         .thenComparing(order -> order.triggerKind)
                         .thenComparingLong(order -> -Math.abs(order.market.markTicks - order.triggerPriceTicks)))

@@ -1,14 +1,15 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.BookAction;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+
 /** Registers, voids, trims, closes and forgets orders. */
 final class OrderRegistry {
     private static final int MAX_CLOSED_ORDERS = 1 << 20;
@@ -61,7 +62,8 @@ final class OrderRegistry {
     /** Returns why an open order can no longer trade, if it is voided or expired. */
     Optional<OrderReason> findLapseReason(Order order) {
         if (order.isVoided) {
-            return Optional.ofNullable(order.account.getPosition(order.market).voidReasons.get(order.side));
+            return Optional.ofNullable(
+                    order.account.getPosition(order.market).voidReasons.get(order.side));
         }
         return order.isExpired(state.nowMs) ? Optional.of(OrderReason.EXPIRED) : Optional.empty();
     }

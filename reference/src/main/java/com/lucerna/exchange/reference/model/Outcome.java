@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+
 /** The fields of a {@code Result} that its command determines. */
 record Outcome(ResultCode code, OrderStatus status, long orderId, long filledLots, long remainingLots, long value) {
     static Outcome createFromCode(ResultCode code, long value) {
@@ -10,6 +11,7 @@ record Outcome(ResultCode code, OrderStatus status, long orderId, long filledLot
 
     static Outcome describeOrder(ResultCode code, Order order) {
         long remainingLots = order.isActive() ? order.getRemainingLots() : 0;
-        return new Outcome(code, order.getVisibleStatus(), order.id, order.filledLots, remainingLots, order.filledNotional);
+        return new Outcome(
+                code, order.getVisibleStatus(), order.id, order.filledLots, remainingLots, order.filledNotional);
     }
 }

@@ -1,13 +1,15 @@
 package com.lucerna.exchange.reference.model;
 
-import java.math.BigInteger;
-import java.util.Map;
-import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.protocol.sbe.Side;
-import java.util.TreeMap;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 import static com.lucerna.exchange.reference.model.Arithmetic.divideCeil;
 import static com.lucerna.exchange.reference.model.Arithmetic.divideTrunc;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** An account's position in one market. */
 final class Position {
     final Market market;
@@ -46,8 +48,11 @@ final class Position {
     long applyFill(Side side, long priceTicks, long fillLots) {
         int sign = Arithmetic.getSign(side);
         long closedLots = Math.min(fillLots, getReducibleLots(side));
-        long releasedCost = closedLots == 0 ? 0 : divideTrunc(multiply(cost, closedLots), Math.abs(lots)).longValueExact();
-        cost = Arithmetic.sumExact(cost, -releasedCost, sign * market.computeNotional(priceTicks, fillLots - closedLots));
+        long releasedCost = closedLots == 0
+                ? 0
+                : divideTrunc(multiply(cost, closedLots), Math.abs(lots)).longValueExact();
+        cost = Arithmetic.sumExact(
+                cost, -releasedCost, sign * market.computeNotional(priceTicks, fillLots - closedLots));
         lots += sign * fillLots;
         return -sign * market.computeNotional(priceTicks, closedLots) - releasedCost;
     }

@@ -1,16 +1,18 @@
 package com.lucerna.exchange.reference.model;
 
-import java.math.BigInteger;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Map;
+import static com.lucerna.exchange.reference.model.Arithmetic.divideTrunc;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
-import static com.lucerna.exchange.reference.model.Arithmetic.divideTrunc;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+
 /** Derives the index, the mark and the funding rate. */
 final class Pricing {
     private static final int MAX_REPORT_ENTRIES = 256;
@@ -51,7 +53,8 @@ final class Pricing {
 
     private static void storeSource(Market market, Market.Source source) {
         if (!market.sources.containsKey(source.keyId()) && market.sources.size() == MAX_SOURCES) {
-            Market.Source oldest = Collections.min(market.sources.values(),
+            Market.Source oldest = Collections.min(
+                    market.sources.values(),
                     Comparator.comparingLong(Market.Source::timeMs).thenComparingInt(Market.Source::keyId));
             market.sources.remove(oldest.keyId());
         }
@@ -88,7 +91,9 @@ final class Pricing {
     private static void sampleBasis(Market market, long maxBasisTicks) {
         long sample = 0;
         if (!market.getBook(Side.BUY).isEmpty() && !market.getBook(Side.SELL).isEmpty()) {
-            long midMilliTicks = 500 * (market.getBook(Side.BUY).first().priceTicks + market.getBook(Side.SELL).first().priceTicks);
+            long midMilliTicks = 500
+                    * (market.getBook(Side.BUY).first().priceTicks
+                            + market.getBook(Side.SELL).first().priceTicks);
             sample = Math.clamp(midMilliTicks - 1000 * market.indexTicks, -1000 * maxBasisTicks, 1000 * maxBasisTicks);
         }
         market.basisMilliTicks += (sample - market.basisMilliTicks) / 8;
@@ -103,7 +108,9 @@ final class Pricing {
 
     private static long computeImpactPrice(Market market, Side side) {
         BigInteger notional = BigInteger.ZERO;
-        for (Map.Entry<Long, Long> level : market.computeLevels(side).entrySet().stream().limit(MAX_IMPACT_LEVELS).toList()) {
+        for (Map.Entry<Long, Long> level : market.computeLevels(side).entrySet().stream()
+                .limit(MAX_IMPACT_LEVELS)
+                .toList()) {
             notional = notional.add(multiply(level.getKey(), level.getValue(), market.unit));
             if (notional.compareTo(BigInteger.valueOf(market.parameters.impactNotional)) >= 0) {
                 return level.getKey();
@@ -124,9 +131,12 @@ final class Pricing {
                 continue;
             }
             if (!market.premiumSamplesPpb.isEmpty() && market.isLive(state.nowMs)) {
-                long premiumPpb = market.premiumSamplesPpb.stream().reduce(0L, Long::sum) / market.premiumSamplesPpb.size();
-                long periodRatePpb = premiumPpb + Math.clamp(INTEREST_PPB - premiumPpb, -INTEREST_CLAMP_PPB, INTEREST_CLAMP_PPB);
-                BigInteger ratePpb = divideTrunc(multiply(periodRatePpb, market.parameters.fundingIntervalMs), RATE_PERIOD_MS);
+                long premiumPpb =
+                        market.premiumSamplesPpb.stream().reduce(0L, Long::sum) / market.premiumSamplesPpb.size();
+                long periodRatePpb =
+                        premiumPpb + Math.clamp(INTEREST_PPB - premiumPpb, -INTEREST_CLAMP_PPB, INTEREST_CLAMP_PPB);
+                BigInteger ratePpb =
+                        divideTrunc(multiply(periodRatePpb, market.parameters.fundingIntervalMs), RATE_PERIOD_MS);
                 long maxRatePpb = 1000L * market.parameters.maxFundingRatePpm;
                 applyFundingRate(market, Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb));
             }

@@ -1,33 +1,35 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import com.lucerna.exchange.reference.driver.MarketParameters;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
-import java.util.Arrays;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Comparator;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
-import java.util.function.Function;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
-import org.agrona.sbe.MessageEncoderFlyweight;
-import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
 /** Answers queries. */
 final class QueryReplies {
     private static final int MAX_ORDER_ROWS = 500;
@@ -51,7 +53,11 @@ final class QueryReplies {
                 case OrdersQueryDecoder query -> listOrders(accountId, query);
                 case OrderQueryDecoder query -> {
                     Account account = state.getAccount(accountId);
-                    yield describeOrders(account, state.findKnownOrder(account, query.orderId(), query.clientOrderId()).stream().toList(), new byte[0]);
+                    yield describeOrders(
+                            account,
+                            state.findKnownOrder(account, query.orderId(), query.clientOrderId()).stream()
+                                    .toList(),
+                            new byte[0]);
                 }
                 case MarketsQueryDecoder query -> describeMarkets(state.selectMarkets(query.marketId()));
                 case DepthQueryDecoder query -> describeDepth(state.getMarket(query.marketId()), query.levelCount());
@@ -76,9 +82,12 @@ final class QueryReplies {
                 .withdrawable(account.computeWithdrawable())
                 .depositedTotal(account.depositedTotal)
                 .withdrawnTotal(account.withdrawnTotal)
-                .openOrderCount((int) account.openOrders.values().stream().filter(Order::isActive).count());
+                .openOrderCount((int) account.openOrders.values().stream()
+                        .filter(Order::isActive)
+                        .count());
         List<Position> positions = account.positions.values().stream()
-                .filter(position -> position.lots != 0 || SIDES.stream().anyMatch(side -> account.computeOpenLots(position.market, side) != 0))
+                .filter(position -> position.lots != 0
+                        || SIDES.stream().anyMatch(side -> account.computeOpenLots(position.market, side) != 0))
                 .toList();
         AccountReplyEncoder.PositionsEncoder rows = reply.positionsCount(positions.size());
         for (Position position : positions) {
@@ -94,8 +103,9 @@ final class QueryReplies {
     }
 
     private MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
-        ByteBuffer cursor = allocateCursor(query.cursorLength());
+        ByteBuffer cursor = ByteBuffer.allocate(query.cursorLength());
         query.getCursor(cursor.array(), 0, cursor.capacity());
+        cursor.order(ByteOrder.LITTLE_ENDIAN);
         long[] cursorKey = {};
         if (cursor.capacity() > 0) {
             require(cursor.capacity() == ORDERS_CURSOR_BYTES, ResultCode.MALFORMED);
@@ -105,7 +115,8 @@ final class QueryReplies {
         List<Market> markets = state.selectMarkets(query.marketId());
         int rowLimit = selectRowLimit(query.maxCount(), MAX_ORDER_ROWS);
         List<Order> orders = selectPage(
-                account.openOrders.values().stream().filter(order -> order.isActive() && markets.contains(order.market)),
+                account.openOrders.values().stream()
+                        .filter(order -> order.isActive() && markets.contains(order.market)),
                 order -> new long[] {order.market.id, order.side.value(), order.id},
                 cursorKey,
                 rowLimit);
@@ -113,8 +124,15 @@ final class QueryReplies {
             return describeOrders(account, orders, new byte[0]);
         }
         Order last = orders.getLast();
-        return describeOrders(account, orders,
-                allocateCursor(ORDERS_CURSOR_BYTES).putChar((char) last.market.id).put((byte) last.side.value()).putLong(last.id).array());
+        return describeOrders(
+                account,
+                orders,
+                ByteBuffer.allocate(ORDERS_CURSOR_BYTES)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putChar((char) last.market.id)
+                        .put((byte) last.side.value())
+                        .putLong(last.id)
+                        .array());
     }
 
     private MessageEncoderFlyweight describeOrders(Account account, List<Order> orders, byte[] cursor) {
@@ -175,30 +193,41 @@ final class QueryReplies {
                     .minSourceCount(parameters.minSourceCount)
                     .indexTimeMs(market.indexTimeMs);
         }
-        MarketsReplyEncoder.TiersEncoder tierRows = reply.tiersCount(markets.stream().mapToInt(market -> market.parameters.tiers.size()).sum());
+        MarketsReplyEncoder.TiersEncoder tierRows = reply.tiersCount(markets.stream()
+                .mapToInt(market -> market.parameters.tiers.size())
+                .sum());
         for (Market market : markets) {
             for (MarketParameters.Tier tier : market.parameters.tiers) {
-                tierRows.next().marketId(market.id).minNotional(tier.minNotional()).initialMarginPpm(tier.initialMarginPpm());
+                tierRows.next()
+                        .marketId(market.id)
+                        .minNotional(tier.minNotional())
+                        .initialMarginPpm(tier.initialMarginPpm());
             }
         }
         return reply;
     }
 
     private MessageEncoderFlyweight describeDepth(Market market, int levelCount) {
-        DepthReplyEncoder reply = writer.begin(new DepthReplyEncoder()).sequence(market.sequence).marketId(market.id);
+        DepthReplyEncoder reply =
+                writer.begin(new DepthReplyEncoder()).sequence(market.sequence).marketId(market.id);
         int rowLimit = selectRowLimit(levelCount, MAX_BOOK_ROWS);
-        var bids = market.computeLevels(Side.BUY).entrySet().stream().limit(rowLimit).toList();
+        var bids = market.computeLevels(Side.BUY).entrySet().stream()
+                .limit(rowLimit)
+                .toList();
         DepthReplyEncoder.BidsEncoder bidRows = reply.bidsCount(bids.size());
         bids.forEach(level -> bidRows.next().priceTicks(level.getKey()).lots(level.getValue()));
-        var asks = market.computeLevels(Side.SELL).entrySet().stream().limit(rowLimit).toList();
+        var asks = market.computeLevels(Side.SELL).entrySet().stream()
+                .limit(rowLimit)
+                .toList();
         DepthReplyEncoder.AsksEncoder askRows = reply.asksCount(asks.size());
         asks.forEach(level -> askRows.next().priceTicks(level.getKey()).lots(level.getValue()));
         return reply;
     }
 
     private MessageEncoderFlyweight listBook(BookQueryDecoder query) {
-        ByteBuffer cursor = allocateCursor(query.cursorLength());
+        ByteBuffer cursor = ByteBuffer.allocate(query.cursorLength());
         query.getCursor(cursor.array(), 0, cursor.capacity());
+        cursor.order(ByteOrder.LITTLE_ENDIAN);
         long[] cursorKey = {};
         if (cursor.capacity() > 0) {
             require(cursor.capacity() == BOOK_CURSOR_BYTES, ResultCode.MALFORMED);
@@ -211,15 +240,26 @@ final class QueryReplies {
                 order -> createBookKey(order.side, order.priceTicks, order.priority),
                 cursorKey,
                 rowLimit);
-        BookReplyEncoder reply = writer.begin(new BookReplyEncoder()).sequence(market.sequence).marketId(market.id);
+        BookReplyEncoder reply =
+                writer.begin(new BookReplyEncoder()).sequence(market.sequence).marketId(market.id);
         BookReplyEncoder.OrdersEncoder rows = reply.ordersCount(orders.size());
         for (Order order : orders) {
-            rows.next().orderId(order.id).side(order.side).priceTicks(order.priceTicks).remainingLots(order.getRemainingLots()).priority(order.priority);
+            rows.next()
+                    .orderId(order.id)
+                    .side(order.side)
+                    .priceTicks(order.priceTicks)
+                    .remainingLots(order.getRemainingLots())
+                    .priority(order.priority);
         }
-        ByteBuffer nextCursor = allocateCursor(orders.size() < rowLimit ? 0 : BOOK_CURSOR_BYTES);
+        ByteBuffer nextCursor = ByteBuffer.allocate(orders.size() < rowLimit ? 0 : BOOK_CURSOR_BYTES);
+        nextCursor.order(ByteOrder.LITTLE_ENDIAN);
         if (nextCursor.capacity() > 0) {
             Order last = orders.getLast();
-            nextCursor.put((byte) last.side.value()).putLong(last.priceTicks).putLong(last.priority).putLong(last.id);
+            nextCursor
+                    .put((byte) last.side.value())
+                    .putLong(last.priceTicks)
+                    .putLong(last.priority)
+                    .putLong(last.id);
         }
         return reply.putCursor(nextCursor.array(), 0, nextCursor.capacity());
     }
@@ -238,7 +278,9 @@ final class QueryReplies {
                 .maxAccountId(state.accounts.lastKey())
                 .maxKeyId(state.keys.lastKey())
                 .sessionCount(state.sessions.size())
-                .restingOrderCount(state.markets.values().stream().mapToLong(QueryReplies::countRestingOrders).sum())
+                .restingOrderCount(state.markets.values().stream()
+                        .mapToLong(QueryReplies::countRestingOrders)
+                        .sum())
                 .depositCursor(state.depositCursor)
                 .depositedTotal(state.depositedTotal)
                 .withdrawnTotal(state.withdrawnTotal)
@@ -252,7 +294,8 @@ final class QueryReplies {
                 .epochLengthMs(state.epochLengthMs);
     }
 
-    private static List<Order> selectPage(Stream<Order> orders, Function<Order, long[]> getKey, long[] cursorKey, int rowLimit) {
+    private static List<Order> selectPage(
+            Stream<Order> orders, Function<Order, long[]> getKey, long[] cursorKey, int rowLimit) {
         return orders.filter(order -> Arrays.compare(getKey.apply(order), cursorKey) > 0)
                 .sorted(Comparator.comparing(getKey, Arrays::compare))
                 .limit(rowLimit)
@@ -260,7 +303,8 @@ final class QueryReplies {
     }
 
     private static long countRestingOrders(Market market) {
-        return (long) market.getBook(Side.BUY).size() + market.getBook(Side.SELL).size();
+        return (long) market.getBook(Side.BUY).size()
+                + market.getBook(Side.SELL).size();
     }
 
     private static int selectRowLimit(int requestedCount, int maxCount) {
@@ -271,9 +315,5 @@ final class QueryReplies {
         byte side = cursor.get();
         require(side == 0 || side == 1, ResultCode.MALFORMED);
         return Side.get(side);
-    }
-
-    private static ByteBuffer allocateCursor(int length) {
-        return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     }
 }

@@ -1,18 +1,17 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.reference.driver.BatchExecutor;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import com.lucerna.exchange.reference.driver.OrderRequest;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
-import com.lucerna.exchange.engine.Engine;
-import java.util.function.Function;
-import com.lucerna.exchange.engine.Genesis;
-import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
@@ -20,16 +19,19 @@ import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
-import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
-import java.util.stream.Stream;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
 /**
  * A second implementation of docs/trading-rules.md, written for clarity and sharing no logic with the production engine.
  * It throws if an amount overflows int64, or if an input, a command or a slice of work breaks a ledger invariant.
@@ -44,7 +46,8 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Matching matching = new Matching(state, events, registry, ledger);
     private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching);
     private final Pricing pricing = new Pricing(state, events);
-    private final RiskScan riskScan = new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching));
+    private final RiskScan riskScan =
+            new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching));
     private final Timers timers = new Timers(state, registry);
     private final Sessions sessions = new Sessions(state, events);
     private final QueryReplies queryReplies = new QueryReplies(state);
@@ -54,7 +57,8 @@ public final class ReferenceEngine implements BatchExecutor {
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
         administration = new Administration(state, events, sessions, pricing, genesis, verifier);
         state.epochLengthMs = genesis.getEpochLengthMs();
-        state.keys.put(Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));
+        state.keys.put(
+                Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));
     }
 
     @Override
@@ -80,7 +84,8 @@ public final class ReferenceEngine implements BatchExecutor {
                 case LoginInputDecoder input -> sessions.handleLogin(shardId, input);
                 case RequestsInputDecoder input -> sessions.handleRequests(shardId, input, this::executeCommand);
                 case DisconnectInputDecoder input -> sessions.handleDisconnect(input);
-                case ShardLostInputDecoder input -> sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
+                case ShardLostInputDecoder input ->
+                    sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
                 case null, default -> {}
             }
@@ -91,8 +96,10 @@ public final class ReferenceEngine implements BatchExecutor {
     private Outcome executeCommand(ExchangeState.Key key, EncodedMessage message) {
         try {
             return switch (MessageValidator.decodeWellFormed(message)) {
-                case PlaceOrderDecoder command -> orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
-                case PlaceConditionalOrderDecoder command -> orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
+                case PlaceOrderDecoder command ->
+                    orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
+                case PlaceConditionalOrderDecoder command ->
+                    orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
                 case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
                 case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
                 case MassCancelDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command);
@@ -117,7 +124,9 @@ public final class ReferenceEngine implements BatchExecutor {
     }
 
     private static Account authorizeTrading(ExchangeState.Key key) {
-        require(ScopesDecoder.trade(key.scopes()) && key.account().id > Limits.FEE_ACCOUNT_ID, ResultCode.NOT_PERMITTED);
+        require(
+                ScopesDecoder.trade(key.scopes()) && key.account().id > Limits.FEE_ACCOUNT_ID,
+                ResultCode.NOT_PERMITTED);
         return key.account();
     }
 

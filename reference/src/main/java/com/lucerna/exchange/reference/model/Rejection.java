@@ -1,6 +1,7 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+
 /** Ends a command or a query with a result code, before it has changed anything. */
 final class Rejection extends RuntimeException {
     private static final long serialVersionUID = 1;

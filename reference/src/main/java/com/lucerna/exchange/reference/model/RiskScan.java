@@ -1,11 +1,13 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.List;
+import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
-import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
-import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
+import java.util.List;
+
 /** Visits the accounts in slices: settles funding, starts liquidations and ranks positions for deleveraging. */
 final class RiskScan {
     private static final int SLICE_BUDGET = 4096;
@@ -79,7 +81,9 @@ final class RiskScan {
         for (Position position : account.getNonzeroPositions()) {
             budget -= RANKING_COST;
             if (position.market.requestedQueues.contains(position.getSide())) {
-                position.market.getDeleverageQueue(position.getSide()).put(account.id, computeScore(position, account.computeEquity()));
+                position.market
+                        .getDeleverageQueue(position.getSide())
+                        .put(account.id, computeScore(position, account.computeEquity()));
             }
         }
     }
@@ -89,12 +93,15 @@ final class RiskScan {
             return 0;
         }
         long notional = position.computeNotional();
-        long profitPpm = position.lots > 0 ? computeRatioPpm(notional, position.cost) : computeRatioPpm(-position.cost, notional);
+        long profitPpm = position.lots > 0
+                ? computeRatioPpm(notional, position.cost)
+                : computeRatioPpm(-position.cost, notional);
         return profitPpm * computeRatioPpm(notional, equity);
     }
 
     private static long computeRatioPpm(long numerator, long denominator) {
-        return Arithmetic.clampToRange(divideFloor(multiply(numerator, Arithmetic.MILLION), denominator), 0, Arithmetic.BILLION);
+        return Arithmetic.clampToRange(
+                divideFloor(multiply(numerator, Arithmetic.MILLION), denominator), 0, Arithmetic.BILLION);
     }
 
     /** Returns whether the cursor advances. */

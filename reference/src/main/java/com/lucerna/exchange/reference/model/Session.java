@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /** The session of one (key, slot). */
 final class Session {
     /** A result, with the input position of the batch that executed its command. */

@@ -1,24 +1,25 @@
 package com.lucerna.exchange.reference.model;
 
-import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
-import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import java.util.stream.LongStream;
-import java.util.Optional;
-import com.lucerna.exchange.protocol.OutputRecord;
-import java.util.function.Predicate;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
 /** Logins, disconnects, and the exactly-once execution of requests. */
 final class Sessions {
     private static final int MAX_SESSIONS_PER_KEY = 256;
@@ -42,13 +43,17 @@ final class Sessions {
             refuseLogin(shardId, login, LoginStatus.UNKNOWN_KEY, 0);
             return;
         }
-        List<Session> keySessions = state.sessions.stream().filter(session -> session.key.id() == key.id()).toList();
+        List<Session> keySessions = state.sessions.stream()
+                .filter(session -> session.key.id() == key.id())
+                .toList();
         Session session = keySessions.stream()
                 .filter(candidate -> candidate.slot == login.slot())
                 .findAny()
                 .orElseGet(() -> new Session(state.sessions.size() + 1, key, login.slot()));
         boolean isNew = session.id > state.sessions.size();
-        if (session.isConnected && session.connectionNumber == login.connectionNumber() && session.loginId == login.loginId()) {
+        if (session.isConnected
+                && session.connectionNumber == login.connectionNumber()
+                && session.loginId == login.loginId()) {
             acceptLogin(shardId, session);
         } else if (login.connectionNumber() <= session.connectionNumber) {
             refuseLogin(shardId, login, LoginStatus.STALE_CONNECTION, session.connectionNumber);
@@ -79,10 +84,13 @@ final class Sessions {
     }
 
     private void refuseLogin(int shardId, LoginInputDecoder login, LoginStatus status, long connectionNumber) {
-        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, events.beginMessage(new LoginOutputEncoder())
-                .loginId(login.loginId())
-                .status(status)
-                .connectionNumber(connectionNumber));
+        events.emitRecord(
+                OutputRecord.ROUTE_GATEWAY,
+                shardId,
+                events.beginMessage(new LoginOutputEncoder())
+                        .loginId(login.loginId())
+                        .status(status)
+                        .connectionNumber(connectionNumber));
     }
 
     private void acceptLogin(int shardId, Session session) {
@@ -123,19 +131,24 @@ final class Sessions {
     private void disconnectSession(Session session, boolean isCleanLogout) {
         session.isConnected = false;
         if (session.cancelsOnDisconnect && !isCleanLogout) {
-            state.timerDeadlinesMs.put(new ExchangeState.TimerId(true, session.id, 0), state.nowMs + state.disconnectGraceMs);
+            state.timerDeadlinesMs.put(
+                    new ExchangeState.TimerId(true, session.id, 0), state.nowMs + state.disconnectGraceMs);
         }
     }
 
     private void emitSessionEnded(Session session, SessionEndReason reason) {
-        events.emitRecord(OutputRecord.ROUTE_GATEWAY, session.shardId, events.beginMessage(new SessionEndedOutputEncoder())
-                .sessionId(session.id)
-                .connectionId(session.connectionId)
-                .reason(reason));
+        events.emitRecord(
+                OutputRecord.ROUTE_GATEWAY,
+                session.shardId,
+                events.beginMessage(new SessionEndedOutputEncoder())
+                        .sessionId(session.id)
+                        .connectionId(session.connectionId)
+                        .reason(reason));
     }
 
     void handleRequests(int shardId, RequestsInputDecoder input, CommandHandler handler) {
-        Session session = findConnectedSession(input.sessionId(), input.connectionId()).orElse(null);
+        Session session =
+                findConnectedSession(input.sessionId(), input.connectionId()).orElse(null);
         if (session == null) {
             ignoreRequests(shardId, input, IgnoreReason.STALE_CONNECTION);
             return;
@@ -155,7 +168,9 @@ final class Sessions {
             return;
         }
         long confirmedSequence = Math.max(session.confirmedSequence, firstSequence - 1 - input.unconfirmedCount());
-        long newCount = LongStream.range(firstSequence, firstSequence + commands.size()).filter(sequence -> sequence > session.lastSequence).count();
+        long newCount = LongStream.range(firstSequence, firstSequence + commands.size())
+                .filter(sequence -> sequence > session.lastSequence)
+                .count();
         if (session.results.tailMap(confirmedSequence, false).size() + newCount > Limits.SESSION_WINDOW_SIZE) {
             ignoreRequests(shardId, input, IgnoreReason.WINDOW_FULL);
             return;
@@ -167,7 +182,9 @@ final class Sessions {
             long sequence = firstSequence + index;
             if (sequence > session.lastSequence) {
                 session.lastSequence = sequence;
-                Outcome outcome = isExpired ? Outcome.createFromCode(ResultCode.EXPIRED, 0) : handler.executeCommand(session.key, commands.get(index));
+                Outcome outcome = isExpired
+                        ? Outcome.createFromCode(ResultCode.EXPIRED, 0)
+                        : handler.executeCommand(session.key, commands.get(index));
                 session.results.put(sequence, new Session.StoredResult(state.position, outcome));
             }
             emitResult(shardId, session, sequence);
@@ -175,27 +192,35 @@ final class Sessions {
     }
 
     private void ignoreRequests(int shardId, RequestsInputDecoder input, IgnoreReason reason) {
-        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, events.beginMessage(new RequestsIgnoredOutputEncoder())
-                .sessionId(input.sessionId())
-                .connectionId(input.connectionId())
-                .firstSequence(input.firstSequence())
-                .reason(reason));
+        events.emitRecord(
+                OutputRecord.ROUTE_GATEWAY,
+                shardId,
+                events.beginMessage(new RequestsIgnoredOutputEncoder())
+                        .sessionId(input.sessionId())
+                        .connectionId(input.connectionId())
+                        .firstSequence(input.firstSequence())
+                        .reason(reason));
     }
 
     private void emitResult(int shardId, Session session, long sequence) {
-        ResultCode missingCode = sequence <= session.confirmedSequence ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED;
-        Session.StoredResult result = session.results.getOrDefault(sequence, new Session.StoredResult(0, Outcome.createFromCode(missingCode, 0)));
+        ResultCode missingCode =
+                sequence <= session.confirmedSequence ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED;
+        Session.StoredResult result = session.results.getOrDefault(
+                sequence, new Session.StoredResult(0, Outcome.createFromCode(missingCode, 0)));
         Outcome outcome = result.outcome();
-        events.emitRecord(OutputRecord.ROUTE_GATEWAY, shardId, events.beginMessage(new ResultEncoder())
-                .sessionId(session.id)
-                .connectionId(session.connectionId)
-                .sequence(sequence)
-                .position(result.position())
-                .code(outcome.code())
-                .status(outcome.status())
-                .orderId(outcome.orderId())
-                .filledLots(outcome.filledLots())
-                .remainingLots(outcome.remainingLots())
-                .value(outcome.value()));
+        events.emitRecord(
+                OutputRecord.ROUTE_GATEWAY,
+                shardId,
+                events.beginMessage(new ResultEncoder())
+                        .sessionId(session.id)
+                        .connectionId(session.connectionId)
+                        .sequence(sequence)
+                        .position(result.position())
+                        .code(outcome.code())
+                        .status(outcome.status())
+                        .orderId(outcome.orderId())
+                        .filledLots(outcome.filledLots())
+                        .remainingLots(outcome.remainingLots())
+                        .value(outcome.value()));
     }
 }

@@ -1,12 +1,14 @@
 package com.lucerna.exchange.reference.model;
 
-import java.util.List;
-import java.util.Map;
+import static com.lucerna.exchange.reference.model.Rejection.require;
+
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
-import static com.lucerna.exchange.reference.model.Rejection.require;
+import java.util.List;
+import java.util.Map;
+
 /** The dead-man switches and the disconnect timers. */
 final class Timers {
     private static final int SLICE_SIZE = 32;
@@ -44,12 +46,21 @@ final class Timers {
     }
 
     void fireTimers() {
-        for (ExchangeState.TimerId timerId : findDueTimers().stream().limit(SLICE_SIZE).toList()) {
+        for (ExchangeState.TimerId timerId :
+                findDueTimers().stream().limit(SLICE_SIZE).toList()) {
             state.timerDeadlinesMs.remove(timerId);
             if (timerId.isDisconnect()) {
-                registry.voidOrders(state.sessions.get(timerId.ownerId() - 1).key.account(), 0, SideFilter.BOTH, OrderReason.DISCONNECT);
+                registry.voidOrders(
+                        state.sessions.get(timerId.ownerId() - 1).key.account(),
+                        0,
+                        SideFilter.BOTH,
+                        OrderReason.DISCONNECT);
             } else {
-                registry.voidOrders(state.getAccount(timerId.ownerId()), timerId.marketId(), SideFilter.BOTH, OrderReason.DEAD_MAN_SWITCH);
+                registry.voidOrders(
+                        state.getAccount(timerId.ownerId()),
+                        timerId.marketId(),
+                        SideFilter.BOTH,
+                        OrderReason.DEAD_MAN_SWITCH);
             }
         }
     }
