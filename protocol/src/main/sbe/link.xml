@@ -63,10 +63,14 @@
     <data name="query" id="3" type="Bytes"/>
   </sbe:message>
   <!-- An empty reply means that this operator cannot answer; the shard asks again. On the order port any other reply
-       follows the Outputs of all Inputs that preceded the query on the link. -->
+       follows the Outputs of all Inputs that preceded the query on the link. (term, logIndex) is the verified
+       entry that covers a non-empty reply, and is witnessed like that of Outputs. -->
   <sbe:message name="LinkReply" id="175">
     <field name="readId" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
+    <field name="generation" id="10" type="int32"/>
+    <field name="term" id="11" type="int64"/>
+    <field name="logIndex" id="12" type="int64"/>
     <data name="reply" id="3" type="LongBytes"/>
   </sbe:message>
   <!-- The shard adopts the term, drops unreleased outputs of lower terms, and replies. -->
@@ -110,9 +114,13 @@
     <field name="position" id="5" type="int64"/>
   </sbe:message>
   <!-- Verified output records. All records of the started streams through position have been sent; it is 0 in a
-       replay. An empty frame accompanies each periodic OperatorStatus. -->
+       replay. An empty frame accompanies each periodic OperatorStatus. (term, logIndex) is the verified entry that
+       covers the records, and is witnessed like that of Outputs. -->
   <sbe:message name="StreamRecords" id="193">
     <field name="position" id="1" type="int64"/>
+    <field name="generation" id="10" type="int32"/>
+    <field name="term" id="11" type="int64"/>
+    <field name="logIndex" id="12" type="int64"/>
     <data name="records" id="2" type="LongBytes"/>
   </sbe:message>
 
