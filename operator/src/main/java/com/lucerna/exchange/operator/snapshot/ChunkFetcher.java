@@ -1,0 +1,108 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches a window of chunks from all peers that hold a snapshot, and verifies each against the manifest. */
+final class ChunkFetcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFetcher.class);
+    private static final int MAX_REQUESTS_PER_PEER = 6;
+
+    private final SnapshotManifest manifest;
+    private final List<SnapshotPeer> peers;
+    private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
+    private final Deque<ExpandableArrayBuffer> freeBuffers = new ArrayDeque<>();
+
+    private static final class Slot {
+        final ExpandableArrayBuffer buffer;
+        final List<SnapshotPeer> failedPeers = new ArrayList<>();
+
+        @Nullable
+        SnapshotPeer requestedPeer;
+
+        int connectionNumber;
+        boolean isVerified;
+
+        Slot(ExpandableArrayBuffer buffer) {
+            this.buffer = buffer;
+        }
+
+        boolean isRequested() {
+            return requestedPeer != null && requestedPeer.getConnectionNumber() == connectionNumber;
+        }
+    }
+
+    ChunkFetcher(SnapshotManifest manifest, List<SnapshotPeer> peers) {
+        this.manifest = manifest;
+        this.peers = peers;
+    }
+
+    /** Makes sure that the chunks from {@code startIndex} to before {@code endIndex} are received or requested. */
+    void requestChunks(int startIndex, int endIndex) {
+        for (int index = startIndex;
+                index < Math.min(endIndex, manifest.chunks().size());
+                index++) {
+            Slot slot = slots.computeIfAbsent(
+                    index, _ -> new Slot(freeBuffers.isEmpty() ? new ExpandableArrayBuffer() : freeBuffers.remove()));
+            if (slot.isVerified || slot.isRequested()) {
+                continue;
+            }
+            SnapshotPeer peer = peers.stream()
+                    .filter(candidate -> !slot.failedPeers.contains(candidate)
+                            && candidate.getSummary().hasSnapshot(manifest.getCheckpoint()))
+                    .min(Comparator.comparingLong(this::countRequests))
+                    .orElse(null);
+            if (peer == null || countRequests(peer) >= MAX_REQUESTS_PER_PEER) {
+                return;
+            }
+            slot.requestedPeer = peer;
+            slot.connectionNumber = peer.getConnectionNumber();
+            peer.sendRequest(manifest.getEpoch(), index);
+        }
+    }
+
+    void receiveChunk(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
+        Slot slot = slots.get(frame.chunkIndex());
+        if (frame.epoch() != manifest.getEpoch() || slot == null || !peer.equals(slot.requestedPeer)) {
+            return;
+        }
+        slot.requestedPeer = null;
+        ChunkDescriptor chunk = manifest.chunks().get(frame.chunkIndex());
+        if (length == chunk.length()) {
+            slot.buffer.putBytes(0, buffer, offset, length);
+            slot.isVerified = chunk.verifyChunk(slot.buffer);
+        }
+        if (!slot.isVerified) {
+            LOGGER.warn("peer={} has no valid chunkIndex={} of epoch={}", peer, frame.chunkIndex(), frame.epoch());
+            slot.failedPeers.add(peer);
+        }
+    }
+
+    /** Removes a verified chunk, whose buffer is valid until the next call of {@link #requestChunks}. */
+    @Nullable
+    ExpandableArrayBuffer pollChunk(int index) {
+        Slot slot = slots.get(index);
+        if (slot == null || !slot.isVerified) {
+            return null;
+        }
+        slots.remove(index);
+        freeBuffers.add(slot.buffer);
+        return slot.buffer;
+    }
+
+    private long countRequests(SnapshotPeer peer) {
+        return slots.values().stream()
+                .filter(slot -> peer.equals(slot.requestedPeer) && slot.isRequested())
+                .count();
+    }
+}

@@ -1,0 +1,290 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.service.RestoreRequest;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.service.SnapshotStatus;
+import com.lucerna.exchange.telemetry.Counter;
+import com.lucerna.exchange.transport.LinkKind;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link SnapshotService} of one operator. It blocks on its volume, so it needs a thread of its own; nothing on the
+ * order path waits for it. An I/O error costs one snapshot or one retry, and does not stop the operator.
+ */
+public final class SnapshotAgent implements Agent, SnapshotService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotAgent.class);
+    private static final int COMMAND_CAPACITY = 256;
+    private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final SnapshotContext context;
+    private final ManyToOneConcurrentArrayQueue<Runnable> commands =
+            new ManyToOneConcurrentArrayQueue<>(COMMAND_CAPACITY);
+    private final List<SnapshotPeer> peers = new ArrayList<>();
+    private final SnapshotStore store;
+    private final SnapshotServer server;
+    private final Certifier certifier;
+    private final RegistryPublisher publisher;
+    private final SnapshotSaver saver;
+    private final SnapshotRestorer restorer;
+    private final Counter ioErrorCount;
+    private final AtomicLong signablePosition = new AtomicLong();
+    private volatile SnapshotStatus status = SnapshotStatus.EMPTY;
+    private volatile boolean isClosed;
+    /** Used by the consensus agent's thread alone. */
+    private long lastAbortId;
+
+    private long prunableIndex;
+    private long nextUpdateNs;
+    private boolean isUpdateNeeded = true;
+
+    public SnapshotAgent(SnapshotContext context) {
+        this.context = context;
+        var io = new BlockIo(context.settings().ioBlockKib());
+        var files = new SnapshotFiles(context.volume(), io);
+        store = new SnapshotStore(context, files);
+        server = new SnapshotServer(context, store, io);
+        certifier = new Certifier(context, store, peers);
+        publisher = new RegistryPublisher(context, store, certifier);
+        saver = new SnapshotSaver(context, store, files, certifier);
+        restorer = new SnapshotRestorer(context, store, io, peers, publisher);
+        ioErrorCount = context.metrics().createCounter("snapshot_io_errors", "I/O errors on the snapshot volume");
+        for (ClusterMember member : context.cluster().members()) {
+            if (member.id() == context.operatorId()) {
+                context.network()
+                        .listen(new InetSocketAddress(member.host(), member.snapshotPort()), LinkKind.INTERNAL, server);
+            } else {
+                addPeer(context.cluster(), member);
+            }
+        }
+        ClusterDescription source = context.sourceCluster();
+        if (source != null) {
+            source.members().forEach(member -> addPeer(source, member));
+        }
+    }
+
+    @Override
+    public void saveSnapshot(FrozenEpoch epoch) {
+        if (!offerCommand(() -> startSave(epoch))) {
+            LOGGER.warn(
+                    "skipping the snapshot of epoch={}: the snapshot agent is not running",
+                    epoch.cluster().getEndedEpoch());
+            epoch.engine().close();
+        }
+    }
+
+    @Override
+    public void setSignablePosition(long position) {
+        signablePosition.setRelease(position);
+    }
+
+    @Override
+    public CompletableFuture<Optional<RestoredEpoch>> restoreSnapshot(RestoreRequest request) {
+        var result = new CompletableFuture<Optional<RestoredEpoch>>();
+        if (!offerCommand(() -> startRestore(request, result))) {
+            result.completeExceptionally(new IllegalStateException("the snapshot agent is not running"));
+        }
+        return result;
+    }
+
+    @Override
+    public void certifyAbort(long announcementId) {
+        if (announcementId != lastAbortId && offerCommand(() -> certifier.signAbort(announcementId))) {
+            lastAbortId = announcementId;
+        }
+    }
+
+    @Override
+    public void saveEvidence(String name, String text) {
+        if (!offerCommand(() -> store.saveEvidence(name, text))) {
+            LOGGER.warn("cannot save evidence name={}: {}", name, text);
+        }
+    }
+
+    @Override
+    public SnapshotStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public int doWork() {
+        int workCount = context.network().poll();
+        try {
+            workCount += runNextCommand() + advanceSave() + advanceRestore() + server.doWork();
+            isUpdateNeeded |= publisher.advanceRound();
+            maintainLinks();
+            if (isUpdateNeeded
+                    || context.clock().nanoTime() >= nextUpdateNs
+                    || signablePosition.getAcquire() >= certifier.getNextSignablePosition()) {
+                updateCheckpoints();
+            }
+        } catch (UncheckedIOException e) {
+            ioErrorCount.add(1);
+            LOGGER.error("I/O error on the snapshot volume: {}", e.toString());
+        }
+        return workCount;
+    }
+
+    @Override
+    public void onClose() {
+        isClosed = true;
+        for (Runnable command = commands.poll(); command != null; command = commands.poll()) {
+            try {
+                command.run();
+            } catch (UncheckedIOException e) {
+                LOGGER.warn("I/O error on the snapshot volume while closing: {}", e.toString());
+            }
+        }
+        saver.abandonSave();
+        restorer.abandonRestore();
+    }
+
+    @Override
+    public String roleName() {
+        return "snapshot";
+    }
+
+    private void addPeer(ClusterDescription cluster, ClusterMember member) {
+        peers.add(new SnapshotPeer(context, cluster.generation(), member, new SnapshotPeer.Listener() {
+            @Override
+            public void onSummaryChange() {
+                isUpdateNeeded = true;
+            }
+
+            @Override
+            public void onReply(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
+                restorer.receiveReply(peer, frame, buffer, offset, length);
+            }
+        }));
+    }
+
+    private boolean offerCommand(Runnable command) {
+        boolean isAccepted = !isClosed && commands.offer(command);
+        context.wakeAgent().run();
+        return isAccepted;
+    }
+
+    private int runNextCommand() {
+        Runnable command = commands.poll();
+        if (command == null) {
+            return 0;
+        }
+        isUpdateNeeded = true;
+        command.run();
+        return 1;
+    }
+
+    /** A view that arrives during a restore is of the engine that the restore replaces. */
+    private void startSave(FrozenEpoch epoch) {
+        if (isClosed || restorer.isRestoring()) {
+            epoch.engine().close();
+        } else {
+            saver.startSave(epoch);
+        }
+    }
+
+    private void startRestore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result) {
+        saver.abandonSave();
+        certifier.forgetComputedCheckpoints();
+        publishStatus();
+        restorer.startRestore(request, result);
+    }
+
+    private int advanceSave() {
+        if (!saver.isChunkDue()) {
+            return 0;
+        }
+        saver.saveNextChunk();
+        isUpdateNeeded |= !saver.isSaving();
+        return 1;
+    }
+
+    private int advanceRestore() {
+        int workCount = restorer.doWork();
+        isUpdateNeeded |= workCount > 0 && !restorer.isRestoring();
+        return workCount;
+    }
+
+    private void maintainLinks() {
+        for (int index = 0; index < peers.size(); index++) {
+            peers.get(index).maintainLink();
+        }
+    }
+
+    private void updateCheckpoints() {
+        isUpdateNeeded = false;
+        nextUpdateNs = context.clock().nanoTime() + UPDATE_INTERVAL_NS;
+        try {
+            // Deleting comes first so that it can free the space that a certificate needs.
+            Set<Long> pinnedEpochs = new TreeSet<>(server.getPinnedEpochs());
+            restorer.findLoadingEpoch().ifPresent(pinnedEpochs::add);
+            store.deleteObsoleteFiles(pinnedEpochs);
+            certifier.updateVotes(signablePosition.getAcquire());
+            publisher.updateQueue();
+            updatePrunableIndex();
+            disconnectRetiredSource();
+        } finally {
+            server.publishSummary(certifier.createSummary());
+            publishStatus();
+        }
+    }
+
+    private void updatePrunableIndex() {
+        store.getManifests().stream()
+                .filter(manifest ->
+                        store.isCertified(manifest.getCheckpoint()) && isHeldByMajority(manifest.getCheckpoint()))
+                .skip(context.isLogSpaceLow().getAsBoolean() ? 0 : 1)
+                .findFirst()
+                .ifPresent(manifest -> prunableIndex = Math.max(
+                        prunableIndex, context.getLogIndex(manifest.header().address())));
+    }
+
+    private boolean isHeldByMajority(Checkpoint checkpoint) {
+        long peerCount = peers.stream()
+                .filter(peer -> peer.isInOwnCluster() && peer.getSummary().hasSnapshot(checkpoint))
+                .count();
+        return peerCount + 1 >= context.cluster().getMajorityCount();
+    }
+
+    /** Once this cluster has signed a checkpoint, it needs nothing from the cluster that it replaced. */
+    private void disconnectRetiredSource() {
+        if (store.findLatestCertified()
+                .filter(latest -> latest.generation() >= context.cluster().generation())
+                .isPresent()) {
+            peers.stream().filter(peer -> !peer.isInOwnCluster()).forEach(SnapshotPeer::closeLink);
+            peers.removeIf(peer -> !peer.isInOwnCluster());
+        }
+    }
+
+    private void publishStatus() {
+        Optional<SnapshotManifest> newest = store.getManifests().stream().findFirst();
+        status = new SnapshotStatus(
+                newest.map(SnapshotManifest::getEpoch).orElse(0L),
+                certifier.getSignedEpoch(),
+                store.findLatestCertified().map(Checkpoint::epoch).orElse(0L),
+                publisher.getRegisteredEpoch(),
+                certifier.getReproducedEpoch(),
+                certifier.getOutvotedEpoch(),
+                prunableIndex,
+                saver.getLastDurationMs(),
+                newest.map(SnapshotManifest::getFileBytes).orElse(0L));
+    }
+}

@@ -1,0 +1,136 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connection to another operator's {@link SnapshotServer}, and that operator's latest summary. */
+final class SnapshotPeer implements LinkListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotPeer.class);
+    private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final SnapshotContext context;
+    private final ClusterMember member;
+    private final PeerIdentity identity;
+    private final Listener listener;
+    private final ExpandableArrayBuffer frameBuffer = new ExpandableArrayBuffer();
+    private @Nullable Link link;
+    private PeerSummary summary = PeerSummary.EMPTY;
+    private int connectionNumber;
+    /** The time of the next connection attempt or, while there is a link, of its timeout. */
+    private long deadlineNs;
+
+    /** Receives a peer's events. */
+    interface Listener {
+        void onSummaryChange();
+
+        /** Delivers a reply's payload. {@link IllegalArgumentException} closes the link. */
+        void onReply(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length);
+    }
+
+    SnapshotPeer(SnapshotContext context, int generation, ClusterMember member, Listener listener) {
+        this.context = context;
+        this.member = member;
+        this.listener = listener;
+        identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, generation, member.id());
+        deadlineNs = context.clock().nanoTime();
+    }
+
+    /** Returns the latest summary, which is empty while the peer is not connected. */
+    PeerSummary getSummary() {
+        return summary;
+    }
+
+    boolean isInOwnCluster() {
+        return identity.generation() == context.cluster().generation();
+    }
+
+    /** Returns a number that changes whenever the outstanding requests are lost. */
+    int getConnectionNumber() {
+        return connectionNumber;
+    }
+
+    void sendRequest(long epoch, int chunkIndex) {
+        if (link != null) {
+            new SnapshotFrame(SnapshotFrame.REQUEST, epoch, chunkIndex).sendFrame(link, new byte[0], 0, frameBuffer);
+        }
+    }
+
+    void maintainLink() {
+        long nowNs = context.clock().nanoTime();
+        if (nowNs < deadlineNs) {
+            return;
+        }
+        deadlineNs = nowNs + SILENCE_TIMEOUT_NS;
+        if (link == null) {
+            link = context.network()
+                    .connect(new InetSocketAddress(member.host(), member.snapshotPort()), LinkKind.INTERNAL, this);
+        } else {
+            closeLink();
+        }
+    }
+
+    void closeLink() {
+        if (link != null) {
+            link.close();
+        }
+    }
+
+    @Override
+    public void onOpen(Link openedLink) {
+        if (!openedLink.getPeer().equals(identity)) {
+            LOGGER.warn("the snapshot port of {} has the certificate of {}", identity, openedLink.getPeer());
+            openedLink.close();
+        }
+    }
+
+    @Override
+    public void onFrame(Link sourceLink, DirectBuffer buffer, int offset, int length) {
+        deadlineNs = context.clock().nanoTime() + SILENCE_TIMEOUT_NS;
+        int payloadOffset = offset + SnapshotFrame.HEADER_BYTES;
+        int payloadLength = length - SnapshotFrame.HEADER_BYTES;
+        try {
+            SnapshotFrame frame = SnapshotFrame.decodeHeader(buffer, offset, length);
+            switch (frame.type()) {
+                case SnapshotFrame.SUMMARY ->
+                    setSummary(PeerSummary.readFrom(SnapshotFrame.createReader(buffer, payloadOffset, payloadLength)));
+                case SnapshotFrame.REPLY -> listener.onReply(this, frame, buffer, payloadOffset, payloadLength);
+                default -> throw new IllegalArgumentException("unexpected frame type=" + frame.type());
+            }
+        } catch (IllegalArgumentException e) {
+            LOGGER.warn("closing the snapshot link to {}: {}", identity, e.getMessage());
+            sourceLink.close();
+        }
+    }
+
+    @Override
+    public void onClose(Link closedLink, String reason) {
+        link = null;
+        connectionNumber++;
+        deadlineNs = context.clock().nanoTime() + RECONNECT_INTERVAL_NS;
+        setSummary(PeerSummary.EMPTY);
+    }
+
+    @Override
+    public String toString() {
+        return Deployment.getOperatorName(identity.generation(), identity.id());
+    }
+
+    private void setSummary(PeerSummary newSummary) {
+        if (!newSummary.equals(summary)) {
+            summary = newSummary;
+            listener.onSummaryChange();
+        }
+    }
+}

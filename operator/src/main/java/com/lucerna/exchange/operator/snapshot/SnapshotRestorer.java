@@ -1,0 +1,220 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.operator.service.RestoreRequest;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses a majority-signed snapshot for a restore request, and chooses again whenever loading it stalls. */
+final class SnapshotRestorer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRestorer.class);
+    private static final long SELECTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MANIFEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Longer than a link's timeout, after which its requests move to other peers. */
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
+    /** The time that this cluster's peers get to offer a snapshot before the source cluster's offers count. */
+    private static final long SOURCE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final SnapshotContext context;
+    private final SnapshotStore store;
+    private final BlockIo io;
+    private final List<SnapshotPeer> peers;
+    private final RegistryPublisher publisher;
+    /** The local snapshots that are damaged and that no peer has repaired during the present request. */
+    private final Set<Long> damagedEpochs = new TreeSet<>();
+
+    private @Nullable Restore restore;
+    private @Nullable SnapshotHeader requestedHeader;
+    private @Nullable SnapshotManifest receivedManifest;
+    private @Nullable SnapshotLoader loader;
+    private long deadlineNs;
+    private int manifestRequestCount;
+
+    private record Restore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result, long startNs) {}
+
+    SnapshotRestorer(
+            SnapshotContext context,
+            SnapshotStore store,
+            BlockIo io,
+            List<SnapshotPeer> peers,
+            RegistryPublisher publisher) {
+        this.context = context;
+        this.store = store;
+        this.io = io;
+        this.peers = peers;
+        this.publisher = publisher;
+    }
+
+    boolean isRestoring() {
+        return restore != null;
+    }
+
+    Optional<Long> findLoadingEpoch() {
+        return Optional.ofNullable(loader).map(SnapshotLoader::getEpoch);
+    }
+
+    void startRestore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result) {
+        abandonRestore();
+        deadlineNs = context.clock().nanoTime();
+        restore = new Restore(request, result, deadlineNs);
+    }
+
+    void abandonRestore() {
+        closeLoader();
+        damagedEpochs.clear();
+        if (restore != null) {
+            restore.result().cancel(false);
+            restore = null;
+        }
+    }
+
+    int doWork() {
+        Restore current = restore;
+        if (current == null) {
+            return 0;
+        }
+        try {
+            return loader == null ? selectSnapshot(current) : advanceLoader(current, loader);
+        } catch (StateFormatException | IllegalArgumentException e) {
+            // The chunks have the signed digest, so this build cannot read the state and another copy would not help.
+            current.result().completeExceptionally(e);
+            abandonRestore();
+            return 1;
+        } catch (UncheckedIOException e) {
+            closeLoader();
+            deadlineNs = context.clock().nanoTime() + MANIFEST_TIMEOUT_NS;
+            throw e;
+        }
+    }
+
+    void receiveReply(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
+        if (loader != null) {
+            loader.getFetcher().receiveChunk(peer, frame, buffer, offset, length);
+        } else if (requestedHeader != null
+                && frame.chunkIndex() == SnapshotFrame.MANIFEST_INDEX
+                && frame.epoch() == requestedHeader.getEpoch()) {
+            deadlineNs = context.clock().nanoTime() + SELECTION_INTERVAL_NS;
+            if (length > 0) {
+                // The constructor checks the received chunk hashes against the certified digest.
+                receivedManifest = new SnapshotManifest(
+                        requestedHeader,
+                        SnapshotManifest.readFrom(SnapshotFrame.createReader(buffer, offset, length))
+                                .chunks());
+            }
+        }
+    }
+
+    private int selectSnapshot(Restore current) {
+        if (receivedManifest != null) {
+            startLoader(receivedManifest, true);
+            return 1;
+        }
+        long nowNs = context.clock().nanoTime();
+        if (nowNs < deadlineNs) {
+            return 0;
+        }
+        deadlineNs = nowNs + SELECTION_INTERVAL_NS;
+        RestoreRequest request = current.request();
+        for (SnapshotManifest manifest : store.getManifests()) {
+            if (isAcceptable(manifest.header(), request) && !damagedEpochs.contains(manifest.getEpoch())) {
+                startLoader(manifest, false);
+                return 1;
+            }
+        }
+        if (context.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0) {
+            finishRestore(current, Optional.empty());
+            return 1;
+        }
+        Optional<SnapshotHeader> offer = findOffer(request, true);
+        if (offer.isEmpty() && nowNs - current.startNs() >= SOURCE_DELAY_NS) {
+            offer = findOffer(request, false);
+        }
+        offer.ifPresentOrElse(this::requestManifest, damagedEpochs::clear);
+        return 0;
+    }
+
+    /** Returns the newest acceptable snapshot of a peer. One of the source cluster must also be registered. */
+    private Optional<SnapshotHeader> findOffer(RestoreRequest request, boolean isFromOwnCluster) {
+        return peers.stream()
+                .filter(peer -> peer.isInOwnCluster() == isFromOwnCluster)
+                .flatMap(peer -> peer.getSummary().snapshots().stream())
+                .filter(header -> isAcceptable(header, request)
+                        && (isFromOwnCluster || publisher.isLatestRegistered(header.checkpoint())))
+                .max(Comparator.comparingLong(SnapshotHeader::getEpoch)
+                        .thenComparingLong(header -> context.getLogIndex(header.address())));
+    }
+
+    private boolean isAcceptable(SnapshotHeader header, RestoreRequest request) {
+        return store.isCertified(header.checkpoint())
+                && context.getLogIndex(header.address()) >= request.minIndex()
+                && header.checkpoint().inputPosition() >= request.minPosition();
+    }
+
+    private void requestManifest(SnapshotHeader header) {
+        List<SnapshotPeer> holders = peers.stream()
+                .filter(peer -> peer.getSummary().hasSnapshot(header.checkpoint()))
+                .toList();
+        requestedHeader = header;
+        deadlineNs = context.clock().nanoTime() + MANIFEST_TIMEOUT_NS;
+        holders.get(Math.floorMod(manifestRequestCount++, holders.size()))
+                .sendRequest(header.getEpoch(), SnapshotFrame.MANIFEST_INDEX);
+    }
+
+    private void startLoader(SnapshotManifest manifest, boolean isDownload) {
+        closeLoader();
+        LOGGER.info(
+                "loading a snapshot: epoch={} bytes={} isDownload={}",
+                manifest.getEpoch(),
+                manifest.getFileBytes(),
+                isDownload);
+        loader = new SnapshotLoader(context, store, io, peers, manifest, isDownload);
+        deadlineNs = context.clock().nanoTime() + STALL_TIMEOUT_NS;
+    }
+
+    private int advanceLoader(Restore current, SnapshotLoader activeLoader) {
+        if (activeLoader.isComplete()) {
+            finishRestore(current, Optional.of(activeLoader.finishLoad()));
+            return 1;
+        }
+        if (activeLoader.loadNextChunk()) {
+            deadlineNs = context.clock().nanoTime() + STALL_TIMEOUT_NS;
+            return 1;
+        }
+        if (context.clock().nanoTime() >= deadlineNs) {
+            LOGGER.warn(
+                    "no peer supplies the next chunk of epoch={}; choosing a snapshot again", activeLoader.getEpoch());
+            if (!activeLoader.isDownload()) {
+                damagedEpochs.add(activeLoader.getEpoch());
+            }
+            closeLoader();
+        }
+        return 0;
+    }
+
+    private void finishRestore(Restore current, Optional<RestoredEpoch> restored) {
+        if (!current.result().complete(restored)) {
+            restored.ifPresent(epoch -> epoch.engine().close());
+        }
+        abandonRestore();
+    }
+
+    private void closeLoader() {
+        requestedHeader = null;
+        receivedManifest = null;
+        if (loader != null) {
+            loader.close();
+            loader = null;
+        }
+    }
+}

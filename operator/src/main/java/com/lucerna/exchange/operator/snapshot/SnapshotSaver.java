@@ -1,0 +1,137 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.storage.VolumeFile;
+import com.lucerna.exchange.telemetry.Gauge;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes, hashes, audits and writes one frozen epoch at a time, one paced chunk in each duty cycle. */
+final class SnapshotSaver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSaver.class);
+    /** A save should take at most this fraction of an epoch, so that the engine can freeze at the next one. */
+    private static final int EPOCH_FRACTION_DENOMINATOR = 3;
+
+    private final SnapshotContext context;
+    private final SnapshotStore store;
+    private final SnapshotFiles files;
+    private final Certifier certifier;
+    private final Gauge savingGauge;
+    private final ExpandableArrayBuffer chunkBuffer = new ExpandableArrayBuffer();
+    private @Nullable Save save;
+    private @Nullable ClusterState previousState;
+    private long lastDurationMs;
+
+    private record Save(FrozenEpoch epoch, StateEncoder encoder, VolumeFile file, Pacer pacer, long startNs) {}
+
+    SnapshotSaver(SnapshotContext context, SnapshotStore store, SnapshotFiles files, Certifier certifier) {
+        this.context = context;
+        this.store = store;
+        this.files = files;
+        this.certifier = certifier;
+        savingGauge = context.metrics().createGauge("snapshot_saving", "1 while a snapshot is being saved");
+    }
+
+    long getLastDurationMs() {
+        return lastDurationMs;
+    }
+
+    boolean isSaving() {
+        return save != null;
+    }
+
+    boolean isChunkDue() {
+        return save != null && save.pacer().isReady();
+    }
+
+    void startSave(FrozenEpoch epoch) {
+        abandonSave();
+        try {
+            var pacer = new Pacer(
+                    context.clock(), chooseBytesPerSecond(epoch.cluster().copyState()));
+            save = new Save(
+                    epoch,
+                    new StateEncoder(epoch),
+                    store.openChunkFile(SnapshotStore.SCRATCH_NAME),
+                    pacer,
+                    context.clock().nanoTime());
+            savingGauge.setValue(1);
+        } finally {
+            if (save == null) {
+                epoch.engine().close();
+            }
+        }
+    }
+
+    /** Saves the next chunk or finishes. An I/O error abandons the save; the next epoch tries again. */
+    void saveNextChunk() {
+        Save current = Objects.requireNonNull(save);
+        try {
+            ChunkDescriptor chunk = current.encoder().encodeNextChunk(chunkBuffer);
+            if (chunk == null) {
+                finishSave(current);
+            } else {
+                current.pacer().consumeBytes(chunk.length());
+                files.writeChunk(current.file(), chunk, chunkBuffer);
+            }
+        } catch (UncheckedIOException e) {
+            abandonSave();
+            throw e;
+        }
+    }
+
+    void abandonSave() {
+        if (save != null) {
+            Save abandoned = save;
+            save = null;
+            savingGauge.setValue(0);
+            abandoned.epoch().engine().close();
+            abandoned.file().close();
+        }
+    }
+
+    private void finishSave(Save current) {
+        StateEncoder.EncodedState state = current.encoder().finishEncoding(context.exchangeId());
+        current.epoch().engine().close();
+        SnapshotManifest manifest = state.manifest();
+        current.file().truncate(manifest.getFileBytes());
+        abandonSave();
+        if (!state.violations().isEmpty() || store.isContradicted(manifest.getCheckpoint())) {
+            certifier.rejectCheckpoint(
+                    manifest.getCheckpoint(),
+                    state.violations().isEmpty()
+                            ? "a majority signed a different checkpoint"
+                            : "the audit failed: " + String.join("; ", state.violations()));
+            store.keepAsEvidence(SnapshotStore.SCRATCH_NAME, manifest);
+            return;
+        }
+        store.commitSnapshot(SnapshotStore.SCRATCH_NAME, manifest, state.leaves());
+        certifier.addComputedCheckpoint(manifest.getCheckpoint());
+        lastDurationMs = TimeUnit.NANOSECONDS.toMillis(context.clock().nanoTime() - current.startNs());
+        LOGGER.info(
+                "snapshot saved: epoch={} bytes={} durationMs={}",
+                manifest.getEpoch(),
+                manifest.getFileBytes(),
+                lastDurationMs);
+    }
+
+    private long chooseBytesPerSecond(ClusterState state) {
+        long bytesPerSecond = context.settings().saveMibPerSecond() * Pacer.BYTES_PER_MIB;
+        List<SnapshotManifest> manifests = store.getManifests();
+        if (previousState != null && state.getEpoch() > previousState.getEpoch() && !manifests.isEmpty()) {
+            long epochLengthMs =
+                    (state.getTimeMs() - previousState.getTimeMs()) / (state.getEpoch() - previousState.getEpoch());
+            long durationMs = Math.max(1, epochLengthMs / EPOCH_FRACTION_DENOMINATOR);
+            bytesPerSecond = Math.max(bytesPerSecond, manifests.getFirst().getFileBytes() * 1000 / durationMs);
+        }
+        previousState = state;
+        return bytesPerSecond;
+    }
+}

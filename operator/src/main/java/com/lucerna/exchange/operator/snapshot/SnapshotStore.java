@@ -1,0 +1,253 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import static com.lucerna.exchange.operator.snapshot.SnapshotFiles.CERTIFICATE;
+import static com.lucerna.exchange.operator.snapshot.SnapshotFiles.CHUNKS;
+import static com.lucerna.exchange.operator.snapshot.SnapshotFiles.LEAVES;
+import static com.lucerna.exchange.operator.snapshot.SnapshotFiles.MANIFEST;
+import static com.lucerna.exchange.operator.snapshot.SnapshotFiles.getBaseName;
+
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.storage.VolumeFile;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable snapshots and certificates of one operator. A snapshot exists once its manifest does, which is written
+ * last and deleted first. A checkpoint is queued for the registry while it has both a certificate and a leaves file.
+ */
+final class SnapshotStore {
+    /** The chunk file being saved. Between saves it is a retired snapshot's, so that a save allocates no blocks. */
+    static final String SCRATCH_NAME = "scratch" + CHUNKS;
+
+    static final String DOWNLOAD_NAME = "download" + CHUNKS;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
+    private static final String EVIDENCE_PREFIX = "evidence-";
+    private static final String EVIDENCE_SNAPSHOT = EVIDENCE_PREFIX + "snapshot";
+    private static final int MAX_EVIDENCE_FILES = 64;
+    private static final int MAX_SNAPSHOTS_OF_A_KIND = 2;
+    private static final int RECENT_CERTIFICATE_COUNT = 4;
+    /** A later checkpoint covers every withdrawal of an earlier one, so dropping the oldest loses no claim. */
+    private static final int MAX_QUEUED_CHECKPOINTS = 256;
+
+    private final Volume volume;
+    private final SnapshotFiles files;
+    private final NavigableMap<Long, SnapshotManifest> manifests = new TreeMap<>();
+    private final NavigableMap<Long, CheckpointCertificate> certificates = new TreeMap<>();
+    private final NavigableSet<Long> leavesEpochs;
+
+    SnapshotStore(SnapshotContext context, SnapshotFiles files) {
+        this.volume = context.volume();
+        this.files = files;
+        NavigableSet<Long> chunkEpochs = files.listEpochs(CHUNKS);
+        for (long epoch : files.listEpochs(MANIFEST)) {
+            if (chunkEpochs.contains(epoch)) {
+                files.readManifest(getBaseName(epoch)).ifPresent(manifest -> manifests.put(epoch, manifest));
+            }
+        }
+        for (SnapshotManifest manifest : manifests.values()) {
+            if (!manifest.getCheckpoint().exchangeId().equals(context.exchangeId())) {
+                throw new UserInputException("the snapshot of epoch=" + manifest.getEpoch() + " belongs to exchangeId="
+                        + manifest.getCheckpoint().exchangeId());
+            }
+        }
+        for (long epoch : files.listEpochs(CERTIFICATE)) {
+            files.readCertificate(epoch)
+                    .filter(context::verifyCertificate)
+                    .ifPresent(certificate -> certificates.put(epoch, certificate));
+        }
+        deleteUnusableFiles(MANIFEST, manifests.keySet());
+        deleteUnusableFiles(CHUNKS, manifests.keySet());
+        deleteUnusableFiles(CERTIFICATE, certificates.keySet());
+        leavesEpochs = files.listEpochs(LEAVES);
+    }
+
+    /** Returns the snapshots, the newest first. */
+    List<SnapshotManifest> getManifests() {
+        return List.copyOf(manifests.descendingMap().values());
+    }
+
+    @Nullable
+    SnapshotManifest getManifest(long epoch) {
+        return manifests.get(epoch);
+    }
+
+    boolean hasCertificate(long epoch) {
+        return certificates.containsKey(epoch);
+    }
+
+    boolean isCertified(Checkpoint checkpoint) {
+        CheckpointCertificate certificate = certificates.get(checkpoint.epoch());
+        return certificate != null && certificate.checkpoint().equals(checkpoint);
+    }
+
+    /** Returns whether a majority signed a different checkpoint for the same epoch. */
+    boolean isContradicted(Checkpoint checkpoint) {
+        return hasCertificate(checkpoint.epoch()) && !isCertified(checkpoint);
+    }
+
+    Optional<Checkpoint> findLatestCertified() {
+        return Optional.ofNullable(certificates.lastEntry())
+                .map(entry -> entry.getValue().checkpoint());
+    }
+
+    /** Returns the certificates of the latest epochs and of the snapshots held here. */
+    List<CheckpointCertificate> getRelevantCertificates() {
+        return certificates.values().stream()
+                .filter(certificate -> isRelevant(certificate.checkpoint().epoch()))
+                .toList();
+    }
+
+    boolean isRelevant(long epoch) {
+        return manifests.containsKey(epoch)
+                || certificates.tailMap(epoch, false).size() < RECENT_CERTIFICATE_COUNT;
+    }
+
+    /** Returns the certificates that await the registry, the oldest first. */
+    List<CheckpointCertificate> getQueuedCertificates() {
+        return leavesEpochs.stream()
+                .flatMap(epoch -> Stream.ofNullable(certificates.get(epoch)))
+                .toList();
+    }
+
+    /** Opens a chunk file without truncating it, and creates it if it does not exist. */
+    VolumeFile openChunkFile(String name) {
+        return volume.listNames().contains(name) ? volume.open(name) : volume.create(name);
+    }
+
+    /** Turns the complete chunk file {@code chunkFileName} into a snapshot; a download has no {@code leaves}. */
+    void commitSnapshot(String chunkFileName, SnapshotManifest manifest, @Nullable List<WithdrawalLeaf> leaves) {
+        long epoch = manifest.getEpoch();
+        SnapshotManifest previous = manifests.get(epoch);
+        if (previous != null && !previous.getCheckpoint().equals(manifest.getCheckpoint())) {
+            deleteSnapshot(previous);
+        }
+        volume.rename(chunkFileName, getBaseName(epoch) + CHUNKS);
+        try {
+            if (leaves != null) {
+                files.writeLeaves(epoch, leaves);
+                leavesEpochs.add(epoch);
+            }
+            files.writeManifest(getBaseName(epoch), manifest);
+            manifests.put(epoch, manifest);
+        } finally {
+            if (!manifests.containsKey(epoch)) {
+                volume.delete(getBaseName(epoch) + CHUNKS);
+            }
+        }
+    }
+
+    void addCertificate(CheckpointCertificate certificate) {
+        if (!isCertified(certificate.checkpoint())) {
+            files.writeCertificate(certificate);
+            certificates.put(certificate.checkpoint().epoch(), certificate);
+        }
+    }
+
+    void dequeueCheckpoint(long epoch) {
+        if (leavesEpochs.contains(epoch)) {
+            volume.delete(getBaseName(epoch) + LEAVES);
+            leavesEpochs.remove(epoch);
+        }
+    }
+
+    /** Keeps a chunk file that must not be used as the evidence snapshot, which replaces any earlier one. */
+    void keepAsEvidence(String chunkFileName, SnapshotManifest manifest) {
+        volume.delete(EVIDENCE_SNAPSHOT + MANIFEST);
+        volume.rename(chunkFileName, EVIDENCE_SNAPSHOT + CHUNKS);
+        files.writeManifest(EVIDENCE_SNAPSHOT, manifest);
+    }
+
+    /** Moves the snapshot with {@code checkpoint}, if it is held, to the evidence. */
+    void quarantineSnapshot(Checkpoint checkpoint) {
+        SnapshotManifest manifest = manifests.get(checkpoint.epoch());
+        if (manifest != null && manifest.getCheckpoint().equals(checkpoint)) {
+            removeManifest(manifest);
+            keepAsEvidence(getBaseName(checkpoint.epoch()) + CHUNKS, manifest);
+        }
+    }
+
+    void saveEvidence(String name, String text) {
+        if (volume.listNames().stream()
+                        .filter(existing -> existing.startsWith(EVIDENCE_PREFIX))
+                        .count()
+                >= MAX_EVIDENCE_FILES) {
+            LOGGER.warn("not saving evidence name={}: the volume holds {} evidence files", name, MAX_EVIDENCE_FILES);
+            return;
+        }
+        files.writeAtomically(EVIDENCE_PREFIX + name, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /**
+     * Bounds the disk use. It keeps the two newest certified snapshots, the two newest that may still be certified, and
+     * two of {@code pinnedEpochs}, which are being read.
+     */
+    void deleteObsoleteFiles(Set<Long> pinnedEpochs) {
+        int certifiedCount = 0;
+        int uncertifiedCount = 0;
+        int pinnedCount = 0;
+        for (SnapshotManifest manifest : getManifests()) {
+            Checkpoint checkpoint = manifest.getCheckpoint();
+            boolean isKept = isCertified(checkpoint)
+                    ? ++certifiedCount <= MAX_SNAPSHOTS_OF_A_KIND
+                    : !isContradicted(checkpoint)
+                            && certifiedCount < MAX_SNAPSHOTS_OF_A_KIND
+                            && ++uncertifiedCount <= MAX_SNAPSHOTS_OF_A_KIND;
+            if (!isKept && (!pinnedEpochs.contains(checkpoint.epoch()) || ++pinnedCount > MAX_SNAPSHOTS_OF_A_KIND)) {
+                deleteSnapshot(manifest);
+            }
+        }
+        for (long epoch : List.copyOf(leavesEpochs)) {
+            if (leavesEpochs.size() > MAX_QUEUED_CHECKPOINTS
+                    || (!manifests.containsKey(epoch) && !hasCertificate(epoch))) {
+                dequeueCheckpoint(epoch);
+            }
+        }
+        for (long epoch : List.copyOf(certificates.keySet())) {
+            if (!leavesEpochs.contains(epoch) && !isRelevant(epoch)) {
+                volume.delete(getBaseName(epoch) + CERTIFICATE);
+                certificates.remove(epoch);
+            }
+        }
+    }
+
+    private void deleteSnapshot(SnapshotManifest manifest) {
+        removeManifest(manifest);
+        String chunkFileName = getBaseName(manifest.getEpoch()) + CHUNKS;
+        if (volume.listNames().contains(SCRATCH_NAME)) {
+            volume.delete(chunkFileName);
+        } else {
+            volume.rename(chunkFileName, SCRATCH_NAME);
+        }
+    }
+
+    private void removeManifest(SnapshotManifest manifest) {
+        if (!isCertified(manifest.getCheckpoint())) {
+            dequeueCheckpoint(manifest.getEpoch());
+        }
+        volume.delete(getBaseName(manifest.getEpoch()) + MANIFEST);
+        manifests.remove(manifest.getEpoch());
+    }
+
+    private void deleteUnusableFiles(String extension, Set<Long> usableEpochs) {
+        for (long epoch : files.listEpochs(extension)) {
+            if (!usableEpochs.contains(epoch)) {
+                LOGGER.warn("deleting the damaged or incomplete file={}{}", getBaseName(epoch), extension);
+                volume.delete(getBaseName(epoch) + extension);
+            }
+        }
+    }
+}
