@@ -1,0 +1,208 @@
+package com.lucerna.exchange.transport;
+
+import java.lang.invoke.VarHandle;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.AgentTerminationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one agent on its own thread. When {@code doWork} returns 0 the thread spins for a configured time, and then
+ * blocks until {@link #wake()}, an event of its network, or a timeout.
+ */
+public final class AgentLoop implements AutoCloseable {
+    /**
+     * The system property that lists, separated by commas, the loops that spin before they block. An item matches the
+     * loops whose names contain it. Spinning saves a wake-up per hop but occupies a core, so it is off by default; the
+     * launcher sets it when cores are spare (journal/agent-idling.md).
+     */
+    public static final String SPIN_LOOPS_PROPERTY = "lucerna.spin.loops";
+
+    /** The exit code of a process that an agent's exception stopped. */
+    public static final int FAILURE_EXIT_CODE = 70;
+
+    private static final long DEFAULT_SPIN_NS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("lucerna.spin.us", 1000));
+
+    /** The loop calls {@code doWork} again before it blocks, so a producer has nothing to do. */
+    private static final int NOTIFIED = 0;
+    /** The loop blocks after the current {@code doWork} unless a producer changes the state. */
+    private static final int CHECKING = 1;
+
+    private static final int BLOCKED = 2;
+
+    private final String name;
+    private final Consumer<Throwable> errorHandler;
+    private final boolean isDaemon;
+    private final AtomicInteger state = new AtomicInteger(NOTIFIED);
+    private final BooleanSupplier isBlocked = () -> state.get() == BLOCKED;
+    private volatile boolean isClosed;
+    private volatile @Nullable Thread thread;
+    private @Nullable EpollNetwork network;
+    private long maxBlockNs = TimeUnit.MILLISECONDS.toNanos(1);
+    private long spinNs;
+
+    /** Creates a server's loop: an exception of its agent stops the process at once. */
+    public AgentLoop(String name) {
+        this(name, error -> haltProcess(name, error), /* isDaemon= */ false);
+    }
+
+    /** Creates a library's loop on a daemon thread: an exception ends the loop and goes to {@code errorHandler}. */
+    public AgentLoop(String name, Consumer<Throwable> errorHandler) {
+        this(name, errorHandler, /* isDaemon= */ true);
+    }
+
+    private AgentLoop(String name, Consumer<Throwable> errorHandler, boolean isDaemon) {
+        this.name = name;
+        this.errorHandler = errorHandler;
+        this.isDaemon = isDaemon;
+        boolean isSpinning = Arrays.stream(
+                        System.getProperty(SPIN_LOOPS_PROPERTY, "").split(","))
+                .anyMatch(item -> !item.isEmpty() && name.contains(item));
+        this.spinNs = isSpinning ? DEFAULT_SPIN_NS : 0;
+    }
+
+    /** Creates the only network of this loop, which the agent must poll in every duty cycle. The loop closes it. */
+    public Network createNetwork(TlsCredentials credentials) {
+        checkNotStarted();
+        if (network != null) {
+            throw new IllegalStateException("loop=" + name + " already has a network");
+        }
+        network = new EpollNetwork(credentials);
+        return network;
+    }
+
+    /** Sets the longest time between two calls of an idle agent. The default is 1 ms. */
+    public AgentLoop setMaxBlockNs(long maxBlockNs) {
+        checkNotStarted();
+        this.maxBlockNs = maxBlockNs;
+        return this;
+    }
+
+    /** Sets how long the thread spins after its last work, overriding {@link #SPIN_LOOPS_PROPERTY}. */
+    public AgentLoop setSpinNs(long spinNs) {
+        checkNotStarted();
+        this.spinNs = spinNs;
+        return this;
+    }
+
+    /** Starts the thread. The agent may end it by throwing {@link AgentTerminationException}. */
+    public void start(Agent agent) {
+        checkNotStarted();
+        Thread newThread = Thread.ofPlatform().name(name).daemon(isDaemon).unstarted(() -> runAgent(agent));
+        thread = newThread;
+        newThread.start();
+    }
+
+    /** Guarantees a call of {@code doWork} that sees the caller's earlier writes. Any thread may call it. */
+    public void wake() {
+        // Orders the caller's release store to its ring before the load of the state.
+        VarHandle.fullFence();
+        if (state.get() != NOTIFIED && state.getAndSet(NOTIFIED) == BLOCKED) {
+            if (network != null) {
+                network.wake();
+            } else {
+                LockSupport.unpark(thread);
+            }
+        }
+    }
+
+    /** Stops the loop after the current duty cycle and waits for its thread. */
+    @Override
+    public void close() {
+        isClosed = true;
+        wake();
+        Thread runningThread = thread;
+        if (runningThread == null) {
+            closeNetwork();
+        } else if (!runningThread.equals(Thread.currentThread())) {
+            try {
+                runningThread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void runAgent(Agent agent) {
+        try {
+            agent.onStart();
+            runUntilClosed(agent);
+            agent.onClose();
+        } catch (Throwable error) {
+            errorHandler.accept(error);
+        } finally {
+            closeNetwork();
+        }
+    }
+
+    private void runUntilClosed(Agent agent) throws Exception {
+        try {
+            while (!isClosed) {
+                if (spinNs > 0) {
+                    spinUntilIdle(agent);
+                }
+                state.set(CHECKING);
+                if (agent.doWork() == 0 && !isClosed && state.compareAndSet(CHECKING, BLOCKED)) {
+                    block(
+                            agent instanceof TimedAgent timed
+                                    ? Math.min(maxBlockNs, timed.getDelayToNextTimerNs())
+                                    : maxBlockNs);
+                }
+            }
+        } catch (AgentTerminationException e) {
+            isClosed = true;
+        }
+    }
+
+    private void spinUntilIdle(Agent agent) throws Exception {
+        state.set(NOTIFIED);
+        long lastWorkNs = System.nanoTime();
+        while (!isClosed) {
+            if (agent.doWork() > 0) {
+                lastWorkNs = System.nanoTime();
+            } else if (System.nanoTime() - lastWorkNs < spinNs) {
+                Thread.onSpinWait();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void block(long timeoutNs) {
+        if (network != null) {
+            network.awaitEvents(timeoutNs, isBlocked);
+        } else {
+            LockSupport.parkNanos(timeoutNs);
+        }
+    }
+
+    private void closeNetwork() {
+        if (network != null) {
+            network.close();
+        }
+    }
+
+    private void checkNotStarted() {
+        if (thread != null) {
+            throw new IllegalStateException("loop=" + name + " is already started");
+        }
+    }
+
+    /** Writes directly, because halting discards queued log lines; shutdown hooks could wait for the failed agent. */
+    @SuppressWarnings("SystemOut")
+    private static void haltProcess(String name, Throwable error) {
+        try {
+            System.err.println(
+                    "time=" + Instant.now() + " level=FATAL thread=" + name + " message=\"stopping the process\"");
+            error.printStackTrace();
+        } finally {
+            Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+        }
+    }
+}

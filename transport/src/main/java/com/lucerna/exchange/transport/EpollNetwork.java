@@ -1,0 +1,242 @@
+package com.lucerna.exchange.transport;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The production {@link Network}: Netty's epoll handler, sockets and BoringSSL engine, driven by the polling thread
+ * without a channel pipeline. It may move to another thread between calls. Obtain one from {@link AgentLoop}, or create
+ * one to poll it yourself.
+ */
+public final class EpollNetwork implements Network {
+    /** Descriptors that accepted connections may not take, so that the process can still open its files. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 256;
+
+    private static final long MAX_SOCKET_COUNT =
+            ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount()
+                    - RESERVED_DESCRIPTOR_COUNT;
+    private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
+    private static final int MAX_TASKS_PER_POLL = 16;
+    private static final BooleanSupplier NEVER = () -> false;
+
+    private record Timer(long deadlineNs, Runnable action) {}
+
+    private final TlsCredentials credentials;
+    private final IoHandler ioHandler;
+    private final WaitContext waitContext = new WaitContext();
+    private final LinkBuffers buffers = new LinkBuffers();
+    private final Set<Selectable> selectables = new HashSet<>();
+    private final ArrayDeque<Selectable> scheduled = new ArrayDeque<>();
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNs));
+    /** The results of handshake steps: at most one for each link. */
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    private Thread pollingThread = Thread.currentThread();
+    private boolean hasFreshEvents;
+    private boolean isPolling;
+    private boolean isClosed;
+
+    public EpollNetwork(TlsCredentials credentials) {
+        Epoll.ensureAvailability();
+        this.credentials = credentials;
+        this.ioHandler = EpollIoHandler.newFactory().newHandler(new InlineExecutor());
+        ioHandler.initialize();
+    }
+
+    @Override
+    public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {
+        checkOpen();
+        credentials.prepareContext(kind, /* isServer= */ true);
+        new Acceptor(this, address, kind, listener).bind();
+    }
+
+    @Override
+    public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
+        checkOpen();
+        var link = new TlsLink(this, kind, listener, /* isServer= */ false);
+        link.connect(address);
+        return link;
+    }
+
+    @Override
+    public int poll() {
+        if (isClosed) {
+            return 0;
+        }
+        if (!hasFreshEvents) {
+            selectEvents(0, NEVER);
+        }
+        hasFreshEvents = false;
+        isPolling = true;
+        try {
+            int eventCount = runTasks() + runTimers();
+            for (int remaining = scheduled.size(); remaining > 0 && !isClosed; remaining--) {
+                scheduled.removeFirst().runScheduled();
+                eventCount++;
+            }
+            return eventCount;
+        } finally {
+            isPolling = false;
+            if (isClosed) {
+                releaseResources();
+            }
+        }
+    }
+
+    /** Closes every link and listening socket. No listener is called afterwards. */
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            if (!isPolling) {
+                releaseResources();
+            }
+        }
+    }
+
+    /** Blocks while {@code canBlock} holds, until there is something to poll, {@link #wake()} or the timeout. */
+    void awaitEvents(long timeoutNs, BooleanSupplier canBlock) {
+        if (timeoutNs > 0 && !isClosed && scheduled.isEmpty()) {
+            selectEvents(timeoutNs, canBlock);
+            hasFreshEvents = true;
+        }
+    }
+
+    void wake() {
+        ioHandler.wakeup();
+    }
+
+    /** Runs {@code task} in a later poll. Any thread may call it. */
+    void submit(Runnable task) {
+        tasks.add(task);
+        wake();
+    }
+
+    void addTimer(long delayNs, Runnable action) {
+        timers.add(new Timer(System.nanoTime() + delayNs, action));
+    }
+
+    void enqueue(Selectable selectable) {
+        scheduled.addLast(selectable);
+    }
+
+    IoRegistration register(Selectable selectable) {
+        pollingThread = Thread.currentThread();
+        try {
+            return ioHandler.register(selectable);
+        } catch (Exception e) {
+            throw new IllegalStateException("cannot register a socket with epoll", e);
+        }
+    }
+
+    void addSelectable(Selectable selectable) {
+        selectables.add(selectable);
+        SOCKET_COUNT.incrementAndGet();
+    }
+
+    void removeSelectable(Selectable selectable) {
+        selectables.remove(selectable);
+        SOCKET_COUNT.decrementAndGet();
+    }
+
+    static boolean hasSpareDescriptors() {
+        return SOCKET_COUNT.get() < MAX_SOCKET_COUNT;
+    }
+
+    TlsCredentials getCredentials() {
+        return credentials;
+    }
+
+    LinkBuffers getBuffers() {
+        return buffers;
+    }
+
+    private void selectEvents(long timeoutNs, BooleanSupplier canBlock) {
+        pollingThread = Thread.currentThread();
+        waitContext.timeoutNs = timeoutNs;
+        waitContext.condition = canBlock;
+        ioHandler.run(waitContext);
+    }
+
+    private int runTasks() {
+        int taskCount = 0;
+        for (Runnable task; taskCount < MAX_TASKS_PER_POLL && !isClosed && (task = tasks.poll()) != null; taskCount++) {
+            task.run();
+        }
+        return taskCount;
+    }
+
+    private int runTimers() {
+        int timerCount = 0;
+        for (; timerCount < MAX_TASKS_PER_POLL && !isClosed; timerCount++) {
+            Timer timer = timers.peek();
+            if (timer == null || timer.deadlineNs() - System.nanoTime() > 0) {
+                break;
+            }
+            timers.remove().action().run();
+        }
+        return timerCount;
+    }
+
+    private void releaseResources() {
+        pollingThread = Thread.currentThread();
+        List.copyOf(selectables).forEach(Selectable::abort);
+        ioHandler.destroy();
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("the network is closed");
+        }
+    }
+
+    /** Netty evaluates {@code canBlock} after it has armed its wake-up descriptor, so no wake-up is lost. */
+    private final class WaitContext implements IoHandlerContext {
+        private long timeoutNs;
+        private BooleanSupplier condition = NEVER;
+
+        @Override
+        public boolean canBlock() {
+            return condition.getAsBoolean() && tasks.isEmpty();
+        }
+
+        @Override
+        public long delayNanos(long currentTimeNs) {
+            return timeoutNs;
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return System.nanoTime() + timeoutNs;
+        }
+    }
+
+    private final class InlineExecutor implements ThreadAwareExecutor {
+        @Override
+        public boolean isExecutorThread(Thread thread) {
+            return thread.equals(pollingThread);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+    }
+}

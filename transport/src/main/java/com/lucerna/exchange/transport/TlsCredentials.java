@@ -1,0 +1,91 @@
+package com.lucerna.exchange.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProtocols;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The authority that a process trusts and the certificate that it presents. Thread-safe; share one per process. */
+public final class TlsCredentials {
+    private record Usage(LinkKind kind, boolean isServer) {}
+
+    private final String authorityCertificate;
+    private final @Nullable PemCertificate identity;
+    private final Map<Usage, SslContext> contexts = new ConcurrentHashMap<>();
+
+    /** Creates credentials from PEM text. Without {@code identity} they can only open {@link LinkKind#CLIENT} links. */
+    public TlsCredentials(String authorityCertificate, @Nullable PemCertificate identity) {
+        this.authorityCertificate = authorityCertificate;
+        this.identity = identity;
+        // Reports a malformed file now, and loads the native library before any agent runs.
+        prepareContext(identity == null ? LinkKind.CLIENT : LinkKind.INTERNAL, /* isServer= */ false);
+    }
+
+    /** Loads the credentials of a server or of the administrator. */
+    public static TlsCredentials load(Deployment deployment, String nodeName) {
+        return new TlsCredentials(
+                PemCertificate.readText(deployment.getAuthorityCertificateFile()),
+                PemCertificate.load(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)));
+    }
+
+    /** Loads the credentials of a client, which only verifies gateways. */
+    public static TlsCredentials loadAuthority(Path authorityCertificateFile) {
+        return new TlsCredentials(PemCertificate.readText(authorityCertificateFile), null);
+    }
+
+    SSLEngine createEngine(LinkKind kind, boolean isServer) {
+        return prepareContext(kind, isServer).newEngine(UnpooledByteBufAllocator.DEFAULT);
+    }
+
+    SslContext prepareContext(LinkKind kind, boolean isServer) {
+        return contexts.computeIfAbsent(new Usage(kind, isServer), this::createContext);
+    }
+
+    private SslContext createContext(Usage usage) {
+        try {
+            return createBuilder(usage)
+                    .sslProvider(SslProvider.OPENSSL)
+                    .protocols(SslProtocols.TLS_v1_3)
+                    .trustManager(openText(authorityCertificate))
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new UserInputException("invalid TLS certificate or key: " + e.getMessage(), e);
+        }
+    }
+
+    private SslContextBuilder createBuilder(Usage usage) {
+        boolean isMutual = usage.kind() == LinkKind.INTERNAL;
+        // A peer is identified by the role in its certificate, not by a host name.
+        SslContextBuilder clientBuilder = SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);
+        if (!usage.isServer() && !isMutual) {
+            return clientBuilder;
+        }
+        if (identity == null) {
+            throw new IllegalStateException("a certificate is required for " + usage);
+        }
+        InputStream certificate = openText(identity.certificate());
+        InputStream privateKey = openText(identity.privateKey());
+        return usage.isServer()
+                ? SslContextBuilder.forServer(certificate, privateKey)
+                        .clientAuth(isMutual ? ClientAuth.REQUIRE : ClientAuth.NONE)
+                : clientBuilder.keyManager(certificate, privateKey);
+    }
+
+    private static InputStream openText(String text) {
+        return new ByteArrayInputStream(text.getBytes(US_ASCII));
+    }
+}

@@ -1,0 +1,174 @@
+package com.lucerna.exchange.transport;
+
+import io.netty.channel.unix.Socket;
+import io.netty.util.ReferenceCountUtil;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS handshake of one link. Its steps run on a shared pool, so that public-key operations never delay the
+ * established links of an agent. A step never blocks, and owns the socket and this object until it completes.
+ */
+final class TlsHandshake {
+    /** Holds at most one step for each socket, which bounds its queue. */
+    private static final Executor EXECUTOR = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+            Thread.ofPlatform().name("tls-handshake-", 0).daemon().factory());
+
+    private static final int SCRATCH_BYTES = 2 * LinkBuffers.MAX_RECORD_BYTES;
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(
+            () -> new Scratch(ByteBuffer.allocateDirect(SCRATCH_BYTES), ByteBuffer.allocateDirect(SCRATCH_BYTES)));
+
+    private record Scratch(ByteBuffer input, ByteBuffer output) {}
+
+    private final TlsCredentials credentials;
+    private final Socket socket;
+    private final LinkKind kind;
+    private final boolean isServer;
+    private @Nullable SSLEngine engine;
+    private byte[] unreadCiphertext = new byte[0];
+    private @Nullable PeerIdentity peer;
+    private @Nullable String failure;
+
+    TlsHandshake(TlsCredentials credentials, Socket socket, LinkKind kind, boolean isServer) {
+        this.credentials = credentials;
+        this.socket = socket;
+        this.kind = kind;
+        this.isServer = isServer;
+    }
+
+    /** Advances as far as the received bytes allow, then calls {@code onComplete} on the pool's thread. */
+    void startStep(Runnable onComplete) {
+        EXECUTOR.execute(() -> {
+            try {
+                advance();
+            } catch (IOException | RuntimeException e) {
+                failure = "TLS handshake failed: " + e.getMessage();
+            } finally {
+                onComplete.run();
+            }
+        });
+    }
+
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    /** Returns the authenticated peer, or null until the handshake has finished. */
+    @Nullable
+    PeerIdentity getPeer() {
+        return peer;
+    }
+
+    SSLEngine getEngine() {
+        if (engine == null) {
+            engine = credentials.createEngine(kind, isServer);
+        }
+        return engine;
+    }
+
+    /** Returns the bytes that arrived after the last handshake message. */
+    byte[] getUnreadCiphertext() {
+        return unreadCiphertext;
+    }
+
+    void releaseEngine() {
+        ReferenceCountUtil.release(engine);
+        engine = null;
+    }
+
+    private void advance() throws IOException {
+        Scratch scratch = SCRATCH.get();
+        ByteBuffer input = scratch.input().clear().put(unreadCiphertext);
+        int readBytes = socket.recv(input, input.position(), input.limit());
+        if (readBytes < 0) {
+            throw new EOFException("the peer closed the connection");
+        }
+        input.limit(input.position() + readBytes).position(0);
+        boolean isFirstStep = engine == null;
+        SSLEngine activeEngine = getEngine();
+        if (isFirstStep) {
+            activeEngine.beginHandshake();
+        }
+        try {
+            if (exchangeMessages(activeEngine, input, scratch.output())) {
+                peer = identifyPeer(activeEngine);
+            }
+        } catch (SSLException e) {
+            sendAlert(activeEngine, scratch.output(), e);
+            throw e;
+        }
+        unreadCiphertext = new byte[input.remaining()];
+        input.get(unreadCiphertext);
+    }
+
+    /** Returns true once the handshake has finished, and false if it needs more input. */
+    private boolean exchangeMessages(SSLEngine activeEngine, ByteBuffer input, ByteBuffer output) throws IOException {
+        HandshakeStatus status = activeEngine.getHandshakeStatus();
+        while (status != HandshakeStatus.FINISHED && status != HandshakeStatus.NOT_HANDSHAKING) {
+            if (status == HandshakeStatus.NEED_TASK) {
+                for (Runnable task; (task = activeEngine.getDelegatedTask()) != null; ) {
+                    task.run();
+                }
+                status = activeEngine.getHandshakeStatus();
+                continue;
+            }
+            SSLEngineResult result = status == HandshakeStatus.NEED_WRAP
+                    ? wrapAndSend(activeEngine, output)
+                    : activeEngine.unwrap(input, output.clear());
+            if (result.getStatus() == SSLEngineResult.Status.CLOSED
+                    || result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW
+                    || (status != HandshakeStatus.NEED_WRAP && result.bytesProduced() > 0)) {
+                throw new SSLException("unexpected engine status=" + result.getStatus());
+            }
+            if (status != HandshakeStatus.NEED_WRAP
+                    && result.getHandshakeStatus() == status
+                    && result.bytesConsumed() == 0) {
+                return false;
+            }
+            status = result.getHandshakeStatus();
+        }
+        return true;
+    }
+
+    private SSLEngineResult wrapAndSend(SSLEngine activeEngine, ByteBuffer output) throws IOException {
+        SSLEngineResult result = activeEngine.wrap(ByteBuffer.allocate(0), output.clear());
+        int length = output.position();
+        // A handshake is a few kilobytes, which the empty buffer of a new socket always accepts.
+        if (length > 0 && socket.send(output, 0, length) != length) {
+            throw new IOException("the socket did not accept a handshake message: length=" + length);
+        }
+        return result;
+    }
+
+    /** Tells the peer why it was rejected. */
+    private void sendAlert(SSLEngine activeEngine, ByteBuffer output, SSLException cause) {
+        try {
+            wrapAndSend(activeEngine, output);
+        } catch (IOException e) {
+            cause.addSuppressed(e);
+        }
+    }
+
+    private PeerIdentity identifyPeer(SSLEngine activeEngine) throws SSLException {
+        if (isServer && kind == LinkKind.CLIENT) {
+            return PeerIdentity.ANONYMOUS;
+        }
+        var certificate = (X509Certificate) activeEngine.getSession().getPeerCertificates()[0];
+        PeerIdentity identity = CertificateSubjects.parseSubject(certificate.getSubjectX500Principal());
+        if (kind == LinkKind.CLIENT && identity.role() != PeerIdentity.Role.GATEWAY) {
+            throw new SSLException("expected role=GATEWAY, but the certificate has role=" + identity.role());
+        }
+        return identity;
+    }
+}

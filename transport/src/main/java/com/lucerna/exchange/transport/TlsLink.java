@@ -1,0 +1,360 @@
+package com.lucerna.exchange.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection of an {@link EpollNetwork}: its life cycle and its framing. */
+final class TlsLink extends Selectable implements Link {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TlsLink.class);
+    private static final int FRAME_HEADER_BYTES = Integer.BYTES;
+    /** Bounds what one client can make a gateway process in one duty cycle. */
+    private static final int CLIENT_READ_BYTES = 32 << 10;
+    /** Senders apply their own, lower limits. This one stops a sender that has none from exhausting the memory. */
+    private static final int MAX_QUEUED_BYTES = 128 << 20;
+
+    private enum State {
+        CONNECTING,
+        HANDSHAKING,
+        OPEN,
+        /** The socket is still to be released and {@code onClose} to be delivered. */
+        CLOSING,
+        CLOSED
+    }
+
+    private final LinkKind kind;
+    private final LinkListener listener;
+    private final boolean isServer;
+    private final int maxFrameBytes;
+    private final LinkBuffers buffers;
+    private State state = State.CONNECTING;
+    private String closeReason = "";
+    /** Whether the listener knows this link, and so is owed an {@code onClose}. */
+    private boolean isAnnounced;
+
+    private @Nullable TlsHandshake handshake;
+    /** Non-null during a handshake step. Whichever of the step and {@link #abort} sets it second cleans up. */
+    private @Nullable AtomicBoolean runningStep;
+
+    private @Nullable TlsRecordLayer records;
+    private PeerIdentity peer = PeerIdentity.ANONYMOUS;
+    private @Nullable Object attachment;
+    private @Nullable ByteQueue undeliveredInput;
+    private @Nullable ByteQueue output;
+    private boolean isReadEnabled = true;
+    private boolean isReadPending;
+    private boolean isSocketFull;
+    private boolean hasWriteFailed;
+
+    TlsLink(EpollNetwork network, LinkKind kind, LinkListener listener, boolean isServer) {
+        super(network);
+        this.kind = kind;
+        this.listener = listener;
+        this.isServer = isServer;
+        this.maxFrameBytes = isServer ? kind.getMaxFrameBytesToServer() : kind.getMaxFrameBytesToClient();
+        this.buffers = network.getBuffers();
+    }
+
+    void accept(Socket socket) {
+        try {
+            initializeSocket(socket);
+            state = State.HANDSHAKING;
+            setInterest(READABLE);
+        } catch (IOException e) {
+            beginClose(e.toString());
+        }
+    }
+
+    void connect(InetSocketAddress address) {
+        isAnnounced = true;
+        try {
+            if (address.isUnresolved()) {
+                throw new IOException("the host name is unknown");
+            }
+            initializeSocket(Socket.newSocketStream());
+            getSocket().connect(address);
+            setInterest(WRITABLE);
+        } catch (IOException | ChannelException e) {
+            beginClose("cannot connect to " + address + ": " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void send(DirectBuffer buffer, int offset, int length) {
+        if (state != State.OPEN || hasWriteFailed) {
+            return;
+        }
+        if (output == null) {
+            output = buffers.acquireQueue();
+        } else if (output.getSize() > MAX_QUEUED_BYTES) {
+            beginClose("the peer does not read: queuedBytes=" + output.getSize());
+            return;
+        }
+        output.appendFrame(buffer, offset, length);
+    }
+
+    @Override
+    public void flush() {
+        if (output != null && !isSocketFull && state == State.OPEN) {
+            writeOutput();
+        }
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return (output == null ? 0L : output.getSize()) + (records == null ? 0 : records.getUnsentBytes());
+    }
+
+    @Override
+    public void setReadEnabled(boolean isEnabled) {
+        if (isEnabled && !isReadEnabled && state == State.OPEN) {
+            isReadPending = true;
+            schedule();
+        }
+        // The epoll interest is withdrawn only if input arrives meanwhile, which saves two system calls otherwise.
+        isReadEnabled = isEnabled;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    @Override
+    public PeerIdentity getPeer() {
+        return peer;
+    }
+
+    @Override
+    public void setAttachment(@Nullable Object attachment) {
+        this.attachment = attachment;
+    }
+
+    @Override
+    public @Nullable Object getAttachment() {
+        return attachment;
+    }
+
+    @Override
+    public void close() {
+        flush();
+        beginClose("closed locally");
+    }
+
+    @Override
+    void process(int events) {
+        if (runningStep != null) {
+            return;
+        }
+        switch (state) {
+            case CONNECTING -> finishConnect();
+            case HANDSHAKING -> startHandshakeStep();
+            case OPEN -> transferData(events);
+            case CLOSING -> finishClose();
+            case CLOSED -> {}
+        }
+    }
+
+    @Override
+    void abort() {
+        flush();
+        state = State.CLOSED;
+        if (runningStep == null || runningStep.getAndSet(true)) {
+            releaseResources();
+        } else {
+            detachSocket();
+        }
+    }
+
+    private void initializeSocket(Socket socket) throws IOException {
+        attachSocket(socket);
+        handshake = new TlsHandshake(network.getCredentials(), socket, kind, isServer);
+        SocketOptions.configureConnection(socket, kind);
+        int timeoutMs = kind.getHandshakeTimeoutMs();
+        network.addTimer(TimeUnit.MILLISECONDS.toNanos(timeoutMs), () -> {
+            if (state == State.CONNECTING || state == State.HANDSHAKING) {
+                beginClose("the connection was not established within timeoutMs=" + timeoutMs);
+            }
+        });
+    }
+
+    private void finishConnect() {
+        try {
+            if (getSocket().finishConnect()) {
+                state = State.HANDSHAKING;
+                startHandshakeStep();
+            }
+        } catch (IOException e) {
+            beginClose("cannot connect: " + e.getMessage());
+        }
+    }
+
+    private void startHandshakeStep() {
+        TlsHandshake step = requireNonNull(handshake);
+        Socket socket = getSocket();
+        var isSecondFinisher = new AtomicBoolean();
+        runningStep = isSecondFinisher;
+        setInterest(0);
+        step.startStep(() -> {
+            if (isSecondFinisher.getAndSet(true)) {
+                step.releaseEngine();
+                closeQuietly(socket);
+            } else {
+                network.submit(() -> finishHandshakeStep(step));
+            }
+        });
+    }
+
+    private void finishHandshakeStep(TlsHandshake step) {
+        runningStep = null;
+        String failure = step.getFailure();
+        PeerIdentity authenticatedPeer = step.getPeer();
+        if (state != State.HANDSHAKING) {
+            schedule();
+        } else if (failure != null) {
+            beginClose(failure);
+        } else if (authenticatedPeer == null) {
+            setInterest(READABLE);
+        } else {
+            records = new TlsRecordLayer(getSocket(), step.getEngine(), buffers, step.getUnreadCiphertext());
+            handshake = null;
+            peer = authenticatedPeer;
+            state = State.OPEN;
+            isAnnounced = true;
+            isReadPending = true;
+            schedule();
+            listener.onOpen(this);
+        }
+    }
+
+    private void transferData(int events) {
+        if (isSocketFull && (events & (WRITABLE | FAILED)) != 0) {
+            writeOutput();
+        }
+        if (!isReadEnabled) {
+            setInterest(READABLE, false);
+            if ((events & FAILED) != 0) {
+                beginClose("the connection was reset");
+            }
+        } else if (isReadPending) {
+            // Deliver what is buffered before reading more, so that pausing and resuming cannot grow the buffer.
+            if (undeliveredInput != null) {
+                deliverFrames(undeliveredInput);
+            }
+            if (isReadEnabled && state == State.OPEN) {
+                isReadPending = false;
+                setInterest(READABLE, true);
+                readInput();
+            }
+        } else if ((events & (READABLE | FAILED)) != 0) {
+            readInput();
+        }
+    }
+
+    private void readInput() {
+        ByteQueue input = undeliveredInput != null ? undeliveredInput : buffers.plaintextInput;
+        String endReason = null;
+        try {
+            int maxBytes = isServer && kind == LinkKind.CLIENT ? CLIENT_READ_BYTES : LinkBuffers.TRANSFER_BYTES;
+            if (!requireNonNull(records).read(input, maxBytes)) {
+                endReason = "the peer closed the connection";
+            }
+        } catch (IOException e) {
+            endReason = String.valueOf(e.getMessage());
+        }
+        try {
+            deliverFrames(input);
+        } finally {
+            if (undeliveredInput == null) {
+                undeliveredInput = buffers.saveRemainder(input);
+            } else if (input.isEmpty()) {
+                buffers.releaseQueue(input);
+                undeliveredInput = null;
+            }
+        }
+        if (endReason != null) {
+            beginClose(endReason);
+        }
+    }
+
+    private void deliverFrames(ByteQueue input) {
+        DirectBuffer buffer = input.getBuffer();
+        while (input.getSize() >= FRAME_HEADER_BYTES && isReadEnabled && state == State.OPEN) {
+            int offset = input.getReadOffset();
+            long frameBytes = Integer.toUnsignedLong(buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN));
+            if (frameBytes > maxFrameBytes) {
+                listener.onOversizedFrame(this, frameBytes);
+                flush();
+                beginClose("frameBytes=" + frameBytes + " exceeds maxFrameBytes=" + maxFrameBytes);
+                return;
+            }
+            int length = (int) frameBytes;
+            if (input.getSize() - FRAME_HEADER_BYTES < length) {
+                return;
+            }
+            input.consume(FRAME_HEADER_BYTES + length);
+            listener.onFrame(this, buffer, offset + FRAME_HEADER_BYTES, length);
+        }
+    }
+
+    private void writeOutput() {
+        boolean isComplete = true;
+        try {
+            isComplete = requireNonNull(records).write(output);
+        } catch (IOException e) {
+            // The peer may have sent its reason before it closed, so the link ends only once its input is read.
+            hasWriteFailed = true;
+            SocketOptions.shutDownInput(getSocket());
+        }
+        if (isComplete) {
+            buffers.releaseQueue(output);
+            output = null;
+        }
+        isSocketFull = !isComplete;
+        setInterest(WRITABLE, isSocketFull);
+    }
+
+    private void beginClose(String reason) {
+        if (state != State.CLOSING && state != State.CLOSED) {
+            state = State.CLOSING;
+            closeReason = reason;
+            schedule();
+        }
+    }
+
+    private void finishClose() {
+        state = State.CLOSED;
+        releaseResources();
+        if (isAnnounced) {
+            listener.onClose(this, closeReason);
+        } else if (kind == LinkKind.INTERNAL) {
+            LOGGER.info("rejected an internal connection: reason={}", closeReason);
+        }
+    }
+
+    private void releaseResources() {
+        closeSocket();
+        if (handshake != null) {
+            handshake.releaseEngine();
+            handshake = null;
+        }
+        if (records != null) {
+            records.release();
+            records = null;
+        }
+        buffers.releaseQueue(undeliveredInput);
+        buffers.releaseQueue(output);
+        undeliveredInput = null;
+        output = null;
+    }
+}

@@ -1,0 +1,304 @@
+package com.lucerna.exchange.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.transport.PeerIdentity.Role;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class EpollNetworkTest {
+    private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
+    private static final PeerIdentity OPERATOR = new PeerIdentity(Role.OPERATOR, 7, 2);
+    private static final PeerIdentity GATEWAY = new PeerIdentity(Role.GATEWAY, 0, 1);
+
+    private final List<Network> networks = new ArrayList<>();
+    private final InetSocketAddress address = findFreeAddress();
+    private final Recorder server = new Recorder();
+    private final Recorder client = new Recorder();
+
+    @AfterEach
+    void closeNetworks() {
+        networks.forEach(Network::close);
+    }
+
+    @Test
+    void identifiesBothPeersAndDeliversFramesOfAllSizesInOrder() {
+        Link link = openInternalLink();
+        assertThat(link.getPeer()).isEqualTo(OPERATOR);
+        assertThat(server.links.getFirst().getPeer()).isEqualTo(GATEWAY);
+
+        var random = new SplittableRandom(1);
+        List<byte[]> frames = new ArrayList<>();
+        for (int index = 0; index < 2000; index++) {
+            byte[] frame = new byte[index == 1000 ? 8 << 20 : random.nextInt(1 << random.nextInt(17))];
+            random.nextBytes(frame);
+            frames.add(frame);
+            send(link, frame);
+            if (random.nextInt(4) == 0) {
+                link.flush();
+                networks.forEach(Network::poll);
+            }
+        }
+        link.flush();
+        pollUntil(() -> server.frames.size() == frames.size());
+        assertThat(server.frames).containsExactlyElementsOf(frames);
+        assertThat(link.getQueuedBytes()).isZero();
+    }
+
+    @Test
+    void appliesBackpressureWhileReadsAreDisabled() {
+        Link link = openInternalLink();
+        Link serverLink = server.links.getFirst();
+        server.onFrame = () -> serverLink.setReadEnabled(false);
+        int frameCount = 0;
+        for (; link.getQueuedBytes() < (1 << 20); frameCount++) {
+            send(link, new byte[10_000]);
+            link.flush();
+            networks.forEach(Network::poll);
+        }
+        assertThat(server.frames).hasSize(1);
+
+        int expectedCount = frameCount;
+        pollUntil(() -> {
+            serverLink.setReadEnabled(true);
+            return server.frames.size() == expectedCount;
+        });
+        assertThat(link.getQueuedBytes()).isZero();
+    }
+
+    @Test
+    void deliversTheLastFrameBeforeTheClose() {
+        Link link = openInternalLink();
+        send(link, new byte[] {42});
+        link.close();
+        assertThat(client.closeReasons).isEmpty();
+        pollUntil(() -> !server.closeReasons.isEmpty());
+        assertThat(server.frames).containsExactly(new byte[] {42});
+        assertThat(client.closeReasons).containsExactly("closed locally");
+    }
+
+    @Test
+    void closesOnlyTheLinkWithAnOversizedFrame() {
+        listen(GATEWAY, LinkKind.CLIENT);
+        Network network = createNetwork(AUTHORITY.createClientCredentials());
+        Link offender = network.connect(address, LinkKind.CLIENT, client);
+        Link other = network.connect(address, LinkKind.CLIENT, client);
+        pollUntil(() -> offender.isOpen() && other.isOpen());
+        send(offender, new byte[LinkKind.CLIENT.getMaxFrameBytesToServer() + 1]);
+        offender.flush();
+        pollUntil(() -> !client.closeReasons.isEmpty());
+        assertThat(server.closeReasons).containsExactly("frameBytes=32769 exceeds maxFrameBytes=32768");
+
+        send(other, new byte[] {1});
+        other.flush();
+        pollUntil(() -> server.frames.size() == 1);
+        assertThat(server.links).allMatch(link -> link.getPeer().equals(PeerIdentity.ANONYMOUS));
+    }
+
+    @Test
+    void clientRejectsAServerThatIsNotAGateway() {
+        listen(OPERATOR, LinkKind.CLIENT);
+        assertThat(connectUntilClosed(AUTHORITY.createClientCredentials(), LinkKind.CLIENT))
+                .contains("expected role=GATEWAY");
+        assertThat(client.links).isEmpty();
+    }
+
+    @Test
+    void clientRejectsAGatewayOfAnotherExchange() {
+        listen(GATEWAY, LinkKind.CLIENT);
+        assertThat(connectUntilClosed(CertificateAuthority.generate().createClientCredentials(), LinkKind.CLIENT))
+                .contains("TLS handshake failed");
+        assertThat(client.links).isEmpty();
+    }
+
+    @Test
+    void internalPortRejectsAPeerWithoutACertificate() {
+        listen(GATEWAY, LinkKind.INTERNAL);
+        connectUntilClosed(AUTHORITY.createClientCredentials(), LinkKind.CLIENT);
+        assertThat(server.links).isEmpty();
+    }
+
+    @Test
+    void internalPortRejectsACertificateOfAnotherExchange() {
+        listen(OPERATOR, LinkKind.INTERNAL);
+        PemCertificate foreign = CertificateAuthority.generate().issueCertificate(GATEWAY, List.of());
+        connectUntilClosed(new TlsCredentials(AUTHORITY.root().certificate(), foreign), LinkKind.INTERNAL);
+        assertThat(server.links).isEmpty();
+    }
+
+    @Test
+    void reportsARefusedConnectionOnce() {
+        assertThat(connectUntilClosed(AUTHORITY.createClientCredentials(), LinkKind.CLIENT))
+                .contains("refused");
+        networks.forEach(Network::poll);
+        assertThat(client.closeReasons).hasSize(1);
+    }
+
+    @Test
+    void timesOutAServerThatNeverAnswers() throws IOException {
+        try (var _ = new ServerSocket(address.getPort(), 1, address.getAddress())) {
+            assertThat(connectUntilClosed(AUTHORITY.issueCredentials(GATEWAY), LinkKind.INTERNAL))
+                    .contains("timeoutMs=5000");
+        }
+    }
+
+    @Test
+    void closesAConnectionThatDoesNotSpeakTls() throws IOException {
+        listen(GATEWAY, LinkKind.CLIENT);
+        try (var socket = new Socket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            CompletableFuture<byte[]> reply = readAsync(socket, 1000);
+            pollUntil(reply::isDone);
+        }
+        assertThat(server.links).isEmpty();
+    }
+
+    @Test
+    void servesAClientThatUsesTheTlsOfTheJdk() throws Exception {
+        listen(GATEWAY, LinkKind.CLIENT);
+        server.onFrame = () -> {
+            send(server.links.getFirst(), new byte[] {9});
+            server.links.getFirst().flush();
+        };
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(
+                        new ByteArrayInputStream(AUTHORITY.root().certificate().getBytes(StandardCharsets.US_ASCII)))
+                .build();
+        try (Socket socket =
+                context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            Thread.ofVirtual().start(() -> writeBytewise(socket, new byte[] {2, 0, 0, 0, 5, 6}));
+            CompletableFuture<byte[]> reply = readAsync(socket, 5);
+            pollUntil(reply::isDone);
+            assertThat(reply.get()).containsExactly(1, 0, 0, 0, 9);
+            assertThat(server.frames).containsExactly(new byte[] {5, 6});
+        }
+    }
+
+    @Test
+    void sharesAClientPortBetweenNetworksButNotAnInternalPort() {
+        listen(GATEWAY, LinkKind.CLIENT);
+        listen(GATEWAY, LinkKind.CLIENT);
+        assertThatThrownBy(() -> listen(OPERATOR, LinkKind.INTERNAL))
+                .isInstanceOf(UserInputException.class)
+                .hasMessageContaining("cannot listen");
+        Network network = createNetwork(AUTHORITY.createClientCredentials());
+        for (int index = 0; index < 300; index++) {
+            network.connect(address, LinkKind.CLIENT, client);
+        }
+        pollUntil(() -> server.links.size() == 300 && client.links.size() == 300);
+        network.close();
+        pollUntil(() -> server.closeReasons.size() == 300);
+        assertThat(client.closeReasons).isEmpty();
+    }
+
+    static InetSocketAddress findFreeAddress() {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static CompletableFuture<byte[]> readAsync(Socket socket, int byteCount) {
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                return socket.getInputStream().readNBytes(byteCount);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static void writeBytewise(Socket socket, byte[] bytes) {
+        try {
+            for (byte value : bytes) {
+                socket.getOutputStream().write(value);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Link openInternalLink() {
+        listen(OPERATOR, LinkKind.INTERNAL);
+        Link link = createNetwork(AUTHORITY.issueCredentials(GATEWAY)).connect(address, LinkKind.INTERNAL, client);
+        pollUntil(() -> link.isOpen() && !server.links.isEmpty());
+        return link;
+    }
+
+    private String connectUntilClosed(TlsCredentials credentials, LinkKind kind) {
+        createNetwork(credentials).connect(address, kind, client);
+        pollUntil(() -> !client.closeReasons.isEmpty());
+        return client.closeReasons.getFirst();
+    }
+
+    private void listen(PeerIdentity identity, LinkKind kind) {
+        createNetwork(AUTHORITY.issueCredentials(identity)).listen(address, kind, server);
+    }
+
+    private Network createNetwork(TlsCredentials credentials) {
+        networks.add(new EpollNetwork(credentials));
+        return networks.getLast();
+    }
+
+    private static void send(Link link, byte[] frame) {
+        link.send(new UnsafeBuffer(frame), 0, frame.length);
+    }
+
+    private void pollUntil(BooleanSupplier condition) {
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNs - System.nanoTime())
+                    .as("closes: %s %s", server.closeReasons, client.closeReasons)
+                    .isPositive();
+            networks.forEach(Network::poll);
+        }
+    }
+
+    private static final class Recorder implements LinkListener {
+        final List<Link> links = new ArrayList<>();
+        final List<byte[]> frames = new ArrayList<>();
+        final List<String> closeReasons = new ArrayList<>();
+        Runnable onFrame = () -> {};
+
+        @Override
+        public void onOpen(Link link) {
+            links.add(link);
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+            byte[] frame = new byte[length];
+            buffer.getBytes(offset, frame);
+            frames.add(frame);
+            onFrame.run();
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {
+            closeReasons.add(reason);
+        }
+    }
+}
