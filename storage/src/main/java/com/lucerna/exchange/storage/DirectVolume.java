@@ -1,5 +1,6 @@
 package com.lucerna.exchange.storage;
 
+import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,12 +13,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A directory whose files are opened with {@code O_DIRECT} and {@code O_DSYNC}, bypassing the page cache. */
 public final class DirectVolume implements Volume {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectVolume.class);
+    private static final String LOCK_FILE_NAME = ".lock";
     private static final OpenOption DIRECT_OPTION = findDirectOption();
 
     private final Path directory;
@@ -81,6 +84,7 @@ public final class DirectVolume implements Volume {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.filter(Files::isRegularFile)
                     .map(path -> path.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE_NAME))
                     .sorted()
                     .toList();
         } catch (IOException e) {
@@ -91,6 +95,21 @@ public final class DirectVolume implements Volume {
     @Override
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public Runnable acquireLock() {
+        try {
+            FileChannel channel = FileChannel.open(
+                    directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (channel.tryLock() == null) {
+                channel.close();
+                throw new UserInputException("another process is using directory=" + directory);
+            }
+            return () -> CloseHelper.close(channel);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot lock directory=" + directory, e);
+        }
     }
 
     @Override

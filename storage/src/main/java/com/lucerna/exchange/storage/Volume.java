@@ -30,6 +30,11 @@ public interface Volume {
 
     long getFreeBytes();
 
+    /** Excludes other processes until the returned action is run or this process ends. Throws if one holds the lock. */
+    default Runnable acquireLock() {
+        return () -> {};
+    }
+
     /** Allocates a zeroed little-endian direct buffer that is aligned for {@link VolumeFile#write}. */
     static ByteBuffer allocateBuffer(int capacityBytes) {
         return BufferUtil.allocateDirectAligned(capacityBytes, BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);

@@ -40,7 +40,10 @@ public final class AgentLoop implements AutoCloseable {
     private final Consumer<Throwable> errorHandler;
     private final boolean isDaemon;
     private final AtomicInteger state = new AtomicInteger(NOTIFIED);
+
+    @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated at each use.
     private final BooleanSupplier isBlocked = () -> state.get() == BLOCKED;
+
     private volatile boolean isClosed;
     private volatile @Nullable Thread thread;
     private @Nullable EpollNetwork network;

@@ -34,7 +34,6 @@ public final class EpollNetwork implements Network {
                     - RESERVED_DESCRIPTOR_COUNT;
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
     private static final int MAX_TASKS_PER_POLL = 16;
-    private static final BooleanSupplier NEVER = () -> false;
 
     private record Timer(long deadlineNs, Runnable action) {}
 
@@ -81,7 +80,7 @@ public final class EpollNetwork implements Network {
             return 0;
         }
         if (!hasFreshEvents) {
-            selectEvents(0, NEVER);
+            selectEvents(0, () -> false);
         }
         hasFreshEvents = false;
         isPolling = true;
@@ -210,7 +209,7 @@ public final class EpollNetwork implements Network {
     /** Netty evaluates {@code canBlock} after it has armed its wake-up descriptor, so no wake-up is lost. */
     private final class WaitContext implements IoHandlerContext {
         private long timeoutNs;
-        private BooleanSupplier condition = NEVER;
+        private BooleanSupplier condition = () -> false;
 
         @Override
         public boolean canBlock() {

@@ -1,0 +1,54 @@
+package com.lucerna.exchange.storage;
+
+import com.lucerna.exchange.config.UserInputException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the log of a stopped operator, or a copy of one, without changing it. {@link #tryRead} blocks and succeeds. */
+public final class OfflineLogReader extends RecordReader {
+    private final LogScanner scanner;
+    private final Chunk chunk = new Chunk(LogSettings.DEFAULT);
+
+    /** Validates the whole log. Its last entries may never have been committed. */
+    public OfflineLogReader(Volume volume) {
+        if (!volume.listNames().contains(StateFile.NAME)) {
+            throw new UserInputException(volume + " holds no log");
+        }
+        try (var stateFile = new StateFile(volume.open(StateFile.NAME))) {
+            StateFile.State state = stateFile.read();
+            scanner = new LogScanner(volume, state == null ? 1 : state.salt(), LogSettings.DEFAULT.getChunkBytes());
+        }
+        scanner.getRemainingSegments().forEach(segment -> segment.file.close());
+    }
+
+    /** Returns the index just before the first entry. */
+    public long getBaseIndex() {
+        return scanner.getTerms().getBaseIndex();
+    }
+
+    public long getLastIndex() {
+        return scanner.getTerms().getLastIndex();
+    }
+
+    /** Returns a description of the damage that ends the readable entries early, or null if there is none. */
+    public @Nullable String getDamage() {
+        return scanner.getDamage();
+    }
+
+    @Override
+    public boolean tryRead(long index) {
+        if (!chunk.contains(index)) {
+            scanner.getTerms().checkEntryIndex(index);
+            chunk.load(scanner.getIndex(), index, getLastIndex());
+            if (!chunk.contains(index)) {
+                throw new IllegalStateException("the log changed while it was read: index=" + index);
+            }
+        }
+        moveTo(chunk.getBuffer(), chunk.getRecordOffset(index));
+        return true;
+    }
+
+    @Override
+    public void close() {
+        scanner.getIndex().getSegments().forEach(used -> used.segment().file.close());
+    }
+}

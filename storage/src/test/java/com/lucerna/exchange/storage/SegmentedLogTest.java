@@ -1,0 +1,205 @@
+package com.lucerna.exchange.storage;
+
+import static com.lucerna.exchange.storage.TestLog.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.storage.TestLog.Entry;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.concurrent.Agent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentedLogTest {
+    private final MemoryVolume volume = TestLog.createFormattedVolume();
+
+    @Test
+    void reportsAnEmptyDiskAtEveryStartUntilItIsMarkedIntact() {
+        var emptyVolume = new MemoryVolume(1 << 30);
+        new TestLog(emptyVolume, SETTINGS).appendDurably(10);
+        var test = new TestLog(emptyVolume, SETTINGS);
+        assertThat(test.log.getDiskCondition()).isEqualTo(DiskCondition.EMPTY);
+        test.log.markIntact();
+        test.runAgents(20);
+        assertThat(new TestLog(emptyVolume, SETTINGS).log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+    }
+
+    @Test
+    void refusesToFormatAnExistingLog() {
+        assertThatThrownBy(() -> SegmentedLog.format(volume, SETTINGS)).hasMessageContaining("already holds a log");
+    }
+
+    @Test
+    void neverReportsIntactAfterLosingMoreThanTheLastWrite() {
+        List<Entry> entries = new TestLog(volume, SETTINGS).appendDurably(150);
+        var random = new SplittableRandom(3);
+        List<String> names = volume.listNames();
+        int damagedCount = 0;
+        for (int trial = 0; trial < 600; trial++) {
+            MemoryVolume copy = volume.createCopy();
+            String name = names.get(random.nextInt(names.size()));
+            flipBit(
+                    copy,
+                    name,
+                    random.nextLong(random.nextBoolean() ? 64 : copy.open(name).getSizeBytes()));
+            var test = new TestLog(copy, SETTINGS);
+            List<Entry> found = test.readAll();
+            assertThat(found).isEqualTo(entries.subList(0, found.size()));
+            if (test.log.getDiskCondition() == DiskCondition.INTACT) {
+                assertThat(found.size()).isGreaterThanOrEqualTo(entries.size() - 1);
+            } else {
+                damagedCount++;
+            }
+        }
+        assertThat(damagedCount).isGreaterThan(100);
+    }
+
+    @Test
+    void keepsDamagedFilesAndTheConditionUntilTheLogIsRepaired() {
+        new TestLog(volume, SETTINGS).appendDurably(150);
+        flipBit(volume, Segment.getName(3), 2000);
+        var damaged = new TestLog(volume, SETTINGS);
+        List<Entry> expected = new ArrayList<>(damaged.readAll());
+        expected.addAll(damaged.appendDurably(100));
+        assertThat(volume.listNames()).anyMatch(name -> name.startsWith("damaged-"));
+
+        var restarted = new TestLog(volume, SETTINGS);
+        assertThat(restarted.log.getDiskCondition()).isEqualTo(DiskCondition.DAMAGED);
+        restarted.log.markIntact();
+        restarted.runAgents(50);
+        var repaired = new TestLog(volume, SETTINGS);
+        assertThat(repaired.log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+        assertThat(repaired.readAll()).isEqualTo(expected);
+        assertThat(volume.listNames()).noneMatch(name -> name.startsWith("damaged-"));
+    }
+
+    @Test
+    void reportsAMissingSegmentOrStateAsDamage() {
+        new TestLog(volume, SETTINGS).appendDurably(150);
+        for (String name : List.of(Segment.getName(3), StateFile.NAME)) {
+            MemoryVolume copy = volume.createCopy();
+            copy.delete(name);
+            assertThat(new TestLog(copy, SETTINGS).log.getDiskCondition())
+                    .as(name)
+                    .isEqualTo(DiskCondition.DAMAGED);
+        }
+    }
+
+    @Test
+    void stopsWhenAnOldEntryFailsItsChecksum() {
+        var test = new TestLog(volume, SETTINGS);
+        test.appendDurably(150);
+        flipBit(volume, Segment.getName(2), 2000);
+        assertThatThrownBy(test::readAll).hasMessageContaining("invalid record");
+        assertThatThrownBy(test.log::getDurableIndex).hasMessageContaining("the log has failed");
+    }
+
+    @Test
+    void stopsAfterAFailedSync() {
+        var test = new TestLog(new CrashingVolume(volume, new SplittableRandom(1), 40), SETTINGS);
+        assertThatThrownBy(() -> test.appendDurably(100)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(test.log::getDurableIndex).hasMessageContaining("power loss");
+    }
+
+    @Test
+    void refusesEntriesOnAFullVolumeAndReusesPrunedSegments() {
+        var smallVolume = new MemoryVolume(200 << 10);
+        SegmentedLog.format(smallVolume, SETTINGS);
+        var test = new TestLog(smallVolume, SETTINGS);
+        for (int round = 0; round < 10; round++) {
+            long firstIndex = test.log.getLastIndex();
+            while (test.tryAppend(new Entry(1, 1000))) {
+                test.runAgents(4);
+            }
+            assertThat(test.log.getDurableIndex())
+                    .isEqualTo(test.log.getLastIndex())
+                    .isGreaterThan(firstIndex + 100);
+            assertThat(test.log.getFreeBytes()).isLessThan(1100);
+            test.log.prunePrefix(test.log.getLastIndex());
+            test.runAgents(50);
+        }
+    }
+
+    @Test
+    void offlineReaderSeesTheEntriesThatSurvivedATruncation() {
+        var test = new TestLog(volume, SETTINGS);
+        List<Entry> expected = new ArrayList<>(test.appendDurably(150).subList(0, 70));
+        test.log.truncateSuffix(71);
+        expected.addAll(test.appendDurably(30));
+        try (var reader = new OfflineLogReader(volume)) {
+            assertThat(reader.getDamage()).isNull();
+            assertThat(reader.getLastIndex()).isEqualTo(100);
+            for (int index = 1; index <= 100; index++) {
+                assertThat(reader.tryRead(index)).isTrue();
+                assertThat(TestLog.decodeEntry(reader)).isEqualTo(expected.get(index - 1));
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void runsOnRealFilesWithConcurrentAgents(@TempDir Path directory) throws InterruptedException {
+        var settings = new LogSettings(256 << 10, 64 << 20, 1 << 20, 64 << 10, 6000);
+        var disk = new DirectVolume(directory);
+        SegmentedLog.format(disk, settings);
+        var test = new TestLog(disk, settings);
+        var isStopped = new AtomicBoolean();
+        List<Thread> threads = new ArrayList<>();
+        for (Agent agent : List.of(test.log.getWriterAgent(), test.log.getBackgroundAgent())) {
+            threads.add(Thread.ofPlatform().daemon().start(() -> {
+                while (!isStopped.get()) {
+                    TestLog.runAgent(agent);
+                }
+            }));
+        }
+        var random = new SplittableRandom(5);
+        List<Entry> expected = new ArrayList<>();
+        long term = 1;
+        while (expected.size() < 6000) {
+            var entry = new Entry(term, random.nextInt(2000));
+            if (test.tryAppend(entry)) {
+                expected.add(entry);
+                if (random.nextInt(400) == 0) {
+                    expected.subList(Math.max(0, expected.size() - 1 - random.nextInt(100)), expected.size())
+                            .clear();
+                    test.log.truncateSuffix(expected.size() + 1L);
+                    term++;
+                }
+            }
+            int index = expected.size() / 200 * 100;
+            if (index > 0 && test.reader.tryRead(index)) {
+                assertThat(TestLog.decodeEntry(test.reader)).isEqualTo(expected.get(index - 1));
+            }
+        }
+        while (test.log.getDurableIndex() < expected.size()) {
+            Thread.onSpinWait();
+        }
+        isStopped.set(true);
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        test.log.close();
+
+        var restarted = new TestLog(disk, settings);
+        assertThat(restarted.log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+        assertThat(restarted.readAll()).isEqualTo(expected);
+        restarted.log.close();
+    }
+
+    private static void flipBit(Volume target, String name, long position) {
+        VolumeFile file = target.open(name);
+        ByteBuffer block = Volume.allocateBuffer(Volume.BLOCK_BYTES);
+        file.read(Volume.alignDown(position), block);
+        int offset = (int) (position % Volume.BLOCK_BYTES);
+        block.clear().put(offset, (byte) (block.get(offset) ^ 4));
+        file.write(Volume.alignDown(position), block);
+    }
+}
