@@ -47,7 +47,7 @@
   </sbe:message>
   <!-- commands is a message list of at most 256 commands, numbered from firstSequence; numbers increase strictly on
        a connection. The client holds the outcome of every number up to confirmedSequence, and sends no number over
-       confirmedSequence + windowSize. -->
+       confirmedSequence + windowSize. expiresAtMs is a log time; 0 selects 5 s from the receipt. -->
   <sbe:message name="Requests" id="131">
     <field name="firstSequence" id="1" type="int64"/>
     <field name="confirmedSequence" id="2" type="int64"/>
@@ -120,7 +120,7 @@
   </sbe:message>
   <!-- Precedes the events of a subscription. GAP, at any time, means that events before nextSequence are no longer
        available: the stream continues from nextSequence and the client reads a snapshot. nextSequence 0 means that
-       the next event names it. -->
+       the next event names it. On FILLS it is an input position, and ACTIVE repeats as that advances. -->
   <sbe:message name="SubscriptionReply" id="156">
     <field name="feed" id="1" type="FeedKind"/>
     <field name="marketId" id="2" type="uint16"/>

@@ -1,0 +1,180 @@
+package com.lucerna.exchange.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FeedTest {
+    private final ShardFixture fixture = ShardFixture.createStarted();
+    private int sessionCount;
+
+    private TestClient subscribe(long fromSequence) {
+        TestClient client = fixture.logIn(++sessionCount, 0);
+        client.subscribe(FeedKind.MARKET, fromSequence);
+        fixture.advance(3);
+        return client;
+    }
+
+    private void publishThrough(long sequence) {
+        fixture.publishThrough(sequence);
+        fixture.advance(3);
+    }
+
+    @Test
+    void replaysForALateSubscriberAndThenSharesOneUpstreamSubscription() {
+        publishThrough(3);
+        TestClient live = subscribe(0);
+        publishThrough(4);
+        TestClient late = subscribe(3);
+        publishThrough(5);
+        assertThat(live.takeReceived()).containsExactly("MARKET ACTIVE 4", "event 4", "event 5");
+        assertThat(late.takeReceived()).containsExactly("MARKET ACTIVE 3", "event 3", "event 4", "event 5");
+        assertThat(fixture.getFeedOperator().role).isEqualTo(OperatorRole.FOLLOWER);
+        assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isEqualTo(1);
+    }
+
+    @Test
+    void marksAGapWhenTheOperatorNoLongerHasTheEvents() {
+        publishThrough(9);
+        fixture.getFeedOperator().feedPort.oldestSequence = 5;
+        TestClient client = subscribe(2);
+        publishThrough(10);
+        assertThat(client.takeReceived()).containsExactly("MARKET GAP 10", "event 10");
+    }
+
+    @Test
+    void continuesFromAnotherOperatorWhenItsSourceFreezes() {
+        TestClient client = subscribe(0);
+        publishThrough(1);
+        fixture.getFeedOperator().isFrozen = true;
+        publishThrough(3);
+        fixture.advance(400);
+        assertThat(client.takeReceived()).containsExactly("MARKET ACTIVE 1", "event 1", "event 2", "event 3");
+    }
+
+    @Test
+    void disconnectsOnlyTheSlowReader() {
+        TestClient slow = subscribe(0);
+        TestClient fast = subscribe(0);
+        slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() + 1L;
+        publishThrough(1);
+        publishThrough(2);
+        assertThat(slow.takeReceived()).endsWith("event 1", "closing SLOW_READER");
+        assertThat(fast.takeReceived()).endsWith("event 1", "event 2");
+    }
+
+    @Test
+    void rejectsFeedsOutsideTheScopesOfTheKey() {
+        fixture.hasReadScope = false;
+        TestClient client = fixture.logIn(1, 0);
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        client.subscribe(FeedKind.FILLS, 0);
+        client.subscribeToDepth(TestFeedPort.MARKET_ID + 1, 1, 100);
+        fixture.advance(10);
+        assertThat(client.takeReceived())
+                .containsExactly("ACCOUNT REJECTED 0", "FILLS REJECTED 0", "DEPTH ACTIVE 0", "DEPTH REJECTED 0");
+    }
+
+    @Test
+    void servesEachDepthSubscriberItsOwnLevelsAndIntervalFromOneQuery() {
+        TestClient fast = fixture.logIn(1, 0);
+        TestClient slow = fixture.logIn(2, 0);
+        TestClient blocked = fixture.logIn(3, 0);
+        fast.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 100);
+        slow.subscribeToDepth(TestFeedPort.MARKET_ID, 2, 500);
+        blocked.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 100);
+        blocked.link.unreadBytes = 100_000;
+        for (int sequence = 1; sequence <= 200; sequence++) {
+            fixture.publishThrough(sequence);
+            fixture.advance(10);
+        }
+        blocked.link.unreadBytes = 0;
+        fixture.advance(1_000);
+        assertThat(fast.takeReceived()).hasSizeBetween(20, 24).endsWith("depth 200 bids 99 asks 101");
+        assertThat(slow.takeReceived()).hasSizeBetween(5, 7).endsWith("depth 200 bids 99 98 asks 101 102");
+        assertThat(blocked.takeReceived()).containsExactly("DEPTH ACTIVE 0", "depth 200 bids 99 asks 101");
+        assertThat(fixture.operators.stream()
+                        .mapToInt(operator -> operator.feedPort.depthQueryCount)
+                        .sum())
+                .isBetween(29, 32);
+    }
+
+    @Test
+    void spreadsTheDepthFanOutOverTime() {
+        List<TestClient> clients = IntStream.range(0, 200)
+                .mapToObj(index -> fixture.logIn(index, 0))
+                .toList();
+        clients.forEach(client -> client.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 500));
+        long servedCount = 0;
+        for (int step = 0; step < 50; step++) {
+            fixture.advance(1);
+            long newCount = clients.stream()
+                    .filter(client -> client.takeReceived().contains("depth 0 bids 99 asks 101"))
+                    .count();
+            assertThat(newCount).isLessThanOrEqualTo(40);
+            servedCount += newCount;
+        }
+        assertThat(servedCount).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void deliversContiguousEventsThroughRandomResumesAndLinkFailures(int seed) {
+        var random = new SplittableRandom(seed);
+        fixture.isFeedLinkServed = random::nextBoolean;
+        List<TestClient> clients = new ArrayList<>();
+        long lastSequence = 0;
+        for (int step = 0; step < 600; step++) {
+            lastSequence += random.nextInt(3);
+            for (TestOperator operator : fixture.operators) {
+                TestFeedPort port = operator.feedPort;
+                port.lastSequence = Math.max(port.lastSequence, lastSequence - random.nextInt(10));
+                port.oldestSequence = port.lastSequence - 60;
+                if (random.nextInt(100) == 0) {
+                    port.closeLinks();
+                }
+            }
+            if (random.nextInt(15) == 0) {
+                TestClient client = fixture.logIn(++sessionCount, 0);
+                client.subscribe(FeedKind.MARKET, Math.max(0, lastSequence - random.nextInt(100)));
+                clients.add(client);
+            }
+            if (random.nextInt(40) == 0 && !clients.isEmpty()) {
+                clients.remove(random.nextInt(clients.size())).link.close();
+            }
+            fixture.advance(1);
+        }
+        fixture.advance(1_000);
+        fixture.publishThrough(lastSequence + 1);
+        fixture.advance(50);
+        assertThat(clients).isNotEmpty();
+        for (TestClient client : clients) {
+            assertThat(followStream(client.takeReceived())).isEqualTo(lastSequence + 2);
+        }
+    }
+
+    /** Asserts that only a gap notice breaks the sequence, and returns the next number expected. */
+    private static long followStream(List<String> frames) {
+        assertThat(frames.getFirst()).startsWith("MARKET");
+        long nextSequence = 0;
+        for (String frame : frames) {
+            long sequence = Long.parseLong(frame.substring(frame.lastIndexOf(' ') + 1));
+            if (frame.startsWith("event")) {
+                assertThat(sequence).isEqualTo(nextSequence++);
+            } else {
+                assertThat(sequence).isGreaterThan(nextSequence);
+                assertThat(frame.contains("GAP") || nextSequence == 0).isTrue();
+                nextSequence = sequence;
+            }
+        }
+        return nextSequence;
+    }
+}

@@ -1,0 +1,53 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.gateway.TestMessages.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
+import org.junit.jupiter.api.Test;
+
+class ReadTest {
+    private static final byte[] ACCOUNT_QUERY = encode(new AccountQueryEncoder(), _ -> {});
+
+    private final ShardFixture fixture = ShardFixture.createStarted();
+
+    @Test
+    void repeatsAReadAtTheNextLeader() {
+        TestClient client = fixture.logIn(1, 0);
+        client.sendRead(ACCOUNT_QUERY);
+        TestOperator oldLeader = fixture.leader;
+        fixture.electLeader(1);
+        fixture.advance(2);
+        fixture.leader.answerQueries();
+        oldLeader.answerQueries();
+        assertThat(client.takeReceived()).containsExactly("read at 11: error OK");
+    }
+
+    @Test
+    void readsDepthFromAFollowerOnlyOnceItHasReachedTheLeader() {
+        TestClient client = fixture.logIn(1, 0);
+        fixture.publishThrough(10);
+        client.sendRead(encode(
+                new DepthQueryEncoder(),
+                query -> query.marketId(TestFeedPort.MARKET_ID).levelCount(1)));
+        fixture.leader.answerQueries();
+        fixture.advance(20);
+        assertThat(client.takeReceived()).isEmpty();
+        fixture.publishThrough(11);
+        fixture.advance(5);
+        assertThat(client.takeReceived()).containsExactly("read at 11: depth 11 bids 99 asks 101");
+    }
+
+    @Test
+    void answersMalformedAndForbiddenReadsWithAnError() {
+        fixture.hasReadScope = false;
+        TestClient client = fixture.logIn(1, 0);
+        client.sendRead(ACCOUNT_QUERY);
+        client.sendRead(TestMessages.ORDER);
+        client.sendRead(new byte[0]);
+        assertThat(client.takeReceived())
+                .containsExactly(
+                        "read at 0: error NOT_PERMITTED", "read at 0: error MALFORMED", "read at 0: error MALFORMED");
+    }
+}

@@ -1,0 +1,154 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.gateway.TestMessages.encode;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
+import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.telemetry.Metrics;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** One shard on a simulated clock, between test clients and two generations of three test operators. */
+final class ShardFixture {
+    static final byte[] MASTER_SECRET = new byte[32];
+    static final ApiKey KEY = ApiKey.derive(MASTER_SECRET, 5);
+
+    private static final int STATUS_INTERVAL_MS = 50;
+
+    final MemoryNetwork network = new MemoryNetwork();
+    final List<TestOperator> operators = new ArrayList<>();
+    final GatewayShard shard;
+    TestOperator leader;
+    Watermark savedWatermark;
+    BooleanSupplier isFeedLinkServed = () -> true;
+    int requestsPerSecond = 1_000_000;
+    boolean hasReadScope = true;
+    private long nowMs = -1_234_567;
+    private int connectionCount;
+
+    ShardFixture(Watermark watermark) {
+        savedWatermark = watermark;
+        List<ClusterEndpoints> clusters = new ArrayList<>();
+        for (int generation = 1; generation <= 2; generation++) {
+            List<ClusterEndpoints.OperatorEndpoints> endpoints = new ArrayList<>();
+            for (int operatorId = 0; operatorId < 3; operatorId++) {
+                var operator = new TestOperator(network, generation, operatorId);
+                operator.role = generation == 1 ? OperatorRole.FOLLOWER : OperatorRole.STANDBY;
+                operators.add(operator);
+                endpoints.add(operator.endpoints);
+            }
+            clusters.add(new ClusterEndpoints(generation, endpoints));
+        }
+        var store = new WatermarkStore() {
+            @Override
+            public Watermark load() {
+                return savedWatermark;
+            }
+
+            @Override
+            public void save(Watermark newWatermark) {
+                savedWatermark = newWatermark;
+            }
+        };
+        var address = InetSocketAddress.createUnresolved("gateway", 1);
+        shard = new Gateway(0, address, MASTER_SECRET, GatewaySettings.SMALL, () -> clusters, store, new Metrics())
+                .createShard(0, network, () -> MILLISECONDS.toNanos(nowMs), new SplittableRandom(1));
+        runUntilIdle();
+    }
+
+    /** Returns a shard that follows operator 0 and has completed its start. */
+    static ShardFixture createStarted() {
+        var fixture = new ShardFixture(Watermark.NONE);
+        fixture.electLeader(0);
+        assertThat(fixture.leader.takeReceived()).containsExactly("shard lost");
+        fixture.leader.answerQueries();
+        fixture.advance(STATUS_INTERVAL_MS);
+        return fixture;
+    }
+
+    /** Makes an operator report as leader in a higher term. The previous leader is not told. */
+    void electLeader(int operatorIndex) {
+        long term = leader == null ? 1 : leader.term + 1;
+        long position = leader == null ? 10 : leader.position;
+        leader = operators.get(operatorIndex);
+        leader.term = term;
+        leader.position = position;
+        setRole(leader, OperatorRole.LEADER);
+    }
+
+    void setRole(TestOperator operator, OperatorRole role) {
+        operator.role = role;
+        operator.sendStatus();
+        runUntilIdle();
+    }
+
+    TestClient logIn(int sessionId, long lastSequence) {
+        var client = new TestClient(this);
+        client.send(client.encodeLogin(KEY));
+        assertThat(leader.takeReceived()).endsWith("login");
+        acceptLogin(client, sessionId, lastSequence);
+        assertThat(client.takeReceived()).containsExactly("login ACCEPTED");
+        return client;
+    }
+
+    void acceptLogin(TestClient client, int sessionId, long lastSequence) {
+        client.sessionId = sessionId;
+        client.connectionId = ++connectionCount;
+        leader.sendOutput(encode(
+                new LoginOutputEncoder(),
+                login -> login.loginId(leader.lastLoginId)
+                        .status(LoginStatus.ACCEPTED)
+                        .sessionId(sessionId)
+                        .connectionId(client.connectionId)
+                        .accountId(9)
+                        .requestsPerSecond(requestsPerSecond)
+                        .lastSequence(lastSequence)
+                        .scopes()
+                        .read(hasReadScope)
+                        .trade(true)));
+        runUntilIdle();
+    }
+
+    void advance(int durationMs) {
+        for (int step = 0; step < durationMs; step++) {
+            nowMs++;
+            for (TestOperator operator : operators) {
+                if (nowMs % STATUS_INTERVAL_MS == 0) {
+                    operator.sendStatus();
+                }
+                if (!operator.isFrozen) {
+                    operator.feedPort.serve(isFeedLinkServed);
+                }
+            }
+            runUntilIdle();
+        }
+    }
+
+    void runUntilIdle() {
+        while (shard.doWork() > 0) {
+            Thread.onSpinWait();
+        }
+    }
+
+    TestOperator getFeedOperator() {
+        return operators.stream()
+                .filter(operator -> operator.feedPort.hasOpenLink())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Makes the market's last event the same on every operator. */
+    void publishThrough(long sequence) {
+        operators.forEach(operator -> operator.feedPort.lastSequence = sequence);
+    }
+}

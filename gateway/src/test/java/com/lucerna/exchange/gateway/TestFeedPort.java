@@ -1,0 +1,128 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.gateway.TestMessages.encode;
+import static com.lucerna.exchange.gateway.TestMessages.encodeRecord;
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.gateway.MemoryNetwork.MemoryLink;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamSubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeDecoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/** The feed port of an operator with one market, whose event n is at input position n. */
+final class TestFeedPort {
+    static final int MARKET_ID = 7;
+
+    long lastSequence;
+    long oldestSequence = 1;
+    int depthQueryCount;
+
+    /** The next sequence number that each link's subscription needs, or 0 without one. */
+    private final Map<MemoryLink, Long> nextSequences = new LinkedHashMap<>();
+
+    void addLink(MemoryLink link) {
+        nextSequences.put(link, 0L);
+    }
+
+    boolean hasOpenLink() {
+        return nextSequences.keySet().stream().anyMatch(MemoryLink::isOpen);
+    }
+
+    long countSubscriptions() {
+        return nextSequences.entrySet().stream()
+                .filter(entry -> entry.getKey().isOpen() && entry.getValue() != 0)
+                .count();
+    }
+
+    void broadcast(byte[] frame) {
+        nextSequences.keySet().forEach(link -> link.deliver(frame));
+    }
+
+    void closeLinks() {
+        nextSequences.keySet().forEach(MemoryLink::close);
+    }
+
+    /** Serves the links for which {@code isServed} returns true. */
+    void serve(BooleanSupplier isServed) {
+        nextSequences.keySet().removeIf(link -> !link.isOpen());
+        for (MemoryLink link : List.copyOf(nextSequences.keySet())) {
+            if (isServed.getAsBoolean()) {
+                while (!link.flushedFrames.isEmpty()) {
+                    readFrame(link, link.flushedFrames.removeFirst());
+                }
+                sendEvents(link);
+            }
+        }
+    }
+
+    private void readFrame(MemoryLink link, DirectBuffer frame) {
+        switch (Messages.getTemplateId(frame, 0)) {
+            case StreamSubscribeDecoder.TEMPLATE_ID -> {
+                long fromSequence =
+                        wrapDecoder(new StreamSubscribeDecoder(), frame, 0).fromSequence();
+                boolean hasGap = fromSequence != 0 && fromSequence < oldestSequence;
+                long next = fromSequence == 0 || hasGap ? lastSequence + 1 : Math.min(fromSequence, lastSequence + 1);
+                nextSequences.put(link, next);
+                link.deliver(encode(
+                        new StreamStartEncoder(),
+                        start -> start.stream(StreamKind.MARKET)
+                                .key(MARKET_ID)
+                                .nextSequence(next)
+                                .hasGap(hasGap ? Flag.YES : Flag.NO)));
+            }
+            case StreamUnsubscribeDecoder.TEMPLATE_ID -> nextSequences.put(link, 0L);
+            case LinkQueryDecoder.TEMPLATE_ID -> answerDepthQuery(link, wrapDecoder(new LinkQueryDecoder(), frame, 0));
+            default -> assertThat(Messages.getTemplateId(frame, 0)).isEqualTo(ShardHelloDecoder.TEMPLATE_ID);
+        }
+    }
+
+    private void answerDepthQuery(MemoryLink link, LinkQueryDecoder linkQuery) {
+        depthQueryCount++;
+        var query = wrapDecoder(
+                new DepthQueryDecoder(), linkQuery.buffer(), linkQuery.limit() + LinkQueryDecoder.queryHeaderLength());
+        byte[] reply = query.marketId() != MARKET_ID
+                ? encode(new QueryErrorEncoder(), error -> error.code(ResultCode.UNKNOWN_MARKET))
+                : encode(new DepthReplyEncoder(), depth -> {
+                    var bids = depth.sequence(lastSequence).marketId(MARKET_ID).bidsCount(query.levelCount());
+                    IntStream.range(0, query.levelCount())
+                            .forEach(level -> bids.next().priceTicks(99 - level));
+                    var asks = depth.asksCount(query.levelCount());
+                    IntStream.range(0, query.levelCount())
+                            .forEach(level -> asks.next().priceTicks(101 + level));
+                });
+        link.deliver(TestOperator.encodeReply(linkQuery.readId(), lastSequence, reply));
+    }
+
+    private void sendEvents(MemoryLink link) {
+        for (long next = nextSequences.get(link); next != 0 && next <= lastSequence; next++) {
+            long sequence = next;
+            byte[] record = encodeRecord(
+                    OutputRecord.ROUTE_MARKET,
+                    MARKET_ID,
+                    encode(new BookEventEncoder(), event -> event.sequence(sequence)));
+            link.deliver(encode(
+                    new StreamRecordsEncoder(),
+                    records -> records.position(sequence).putRecords(record, 0, record.length)));
+            nextSequences.put(link, next + 1);
+        }
+    }
+}
