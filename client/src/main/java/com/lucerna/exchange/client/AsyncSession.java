@@ -219,9 +219,14 @@ public final class AsyncSession {
         }
 
         @Override
+        public void onFillsProgress(long position) {
+            observer.onFillsProgress(position);
+        }
+
+        @Override
         public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
             BookSynchronizer book =
-                    feed == FeedKind.MARKET ? books.get(Subscriptions.getMarketId(buffer, offset)) : null;
+                    feed == FeedKind.MARKET ? books.get(StreamEvents.getMarketId(buffer, offset)) : null;
             if (book != null) {
                 book.handleEvent(buffer, offset, length);
             }

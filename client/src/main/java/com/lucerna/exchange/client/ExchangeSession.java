@@ -269,7 +269,7 @@ public final class ExchangeSession {
     void handleFrame(DirectBuffer buffer, int offset, int length) {
         lastReceiveMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
-        if (Subscriptions.isEvent(templateId)) {
+        if (StreamEvents.isEvent(templateId)) {
             subscriptions.handleEvent(templateId, buffer, offset, length);
             return;
         }

@@ -44,7 +44,7 @@ public final class OrderBookReplica {
 
     /** Applies a market event. Events carry absolute sizes, so those that a page already reflects do no harm. */
     public void applyEvent(DirectBuffer buffer, int offset) {
-        sequence = Subscriptions.getSequence(buffer, offset);
+        sequence = StreamEvents.getSequence(buffer, offset);
         int templateId = Messages.getTemplateId(buffer, offset);
         if (templateId == TradeEventDecoder.TEMPLATE_ID) {
             Messages.wrapDecoder(tradeEvent, buffer, offset);

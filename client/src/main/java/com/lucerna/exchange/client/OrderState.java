@@ -26,6 +26,44 @@ public record OrderState(
         long triggerPriceTicks,
         long expireTimeMs,
         long createTimeMs) {
+    /** Returns this order with another price and total quantity. */
+    public OrderState withTerms(long newPriceTicks, long newQuantityLots) {
+        return createCopy(orderId, status, newPriceTicks, newQuantityLots, filledLots, filledNotional);
+    }
+
+    public OrderState withExecution(OrderStatus newStatus, long newFilledLots, long newFilledNotional) {
+        return createCopy(orderId, newStatus, priceTicks, quantityLots, newFilledLots, newFilledNotional);
+    }
+
+    /** Returns this order as the result of placing, amending or cancelling it describes it. */
+    public OrderState withResult(CommandResult result) {
+        long totalLots =
+                result.status() == OrderStatus.CANCELLED ? quantityLots : result.filledLots() + result.remainingLots();
+        return createCopy(
+                result.orderId(), result.status(), priceTicks, totalLots, result.filledLots(), result.value());
+    }
+
+    private OrderState createCopy(
+            long id, OrderStatus newStatus, long price, long quantity, long filled, long notional) {
+        return new OrderState(
+                id,
+                clientOrderId,
+                marketId,
+                side,
+                timeInForce,
+                isPostOnly,
+                isReduceOnly,
+                isMarket,
+                newStatus,
+                price,
+                quantity,
+                filled,
+                notional,
+                triggerPriceTicks,
+                expireTimeMs,
+                createTimeMs);
+    }
+
     /** Adds the orders of an {@code OrdersReply} to {@code orders}, and returns the next cursor, empty at the end. */
     public static byte[] decodePage(DirectBuffer buffer, int offset, List<OrderState> orders) {
         OrdersReplyDecoder reply = Messages.wrapDecoder(new OrdersReplyDecoder(), buffer, offset);

@@ -36,6 +36,9 @@ public interface SessionListener {
     /** Called when a subscription starts or resumes, or with {@code isAccepted} false when it is rejected. */
     default void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {}
 
+    /** Reports that the {@code FILLS} feed has delivered every fill up to the input {@code position}. */
+    default void onFillsProgress(long position) {}
+
     /** Delivers an event of a stream, or a {@code DepthReply} of the conflated feed. */
     default void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {}
 

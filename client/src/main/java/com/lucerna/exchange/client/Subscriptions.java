@@ -1,8 +1,5 @@
 package com.lucerna.exchange.client;
 
-import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
-import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
@@ -11,7 +8,6 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
 import com.lucerna.exchange.transport.Link;
-import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +34,6 @@ final class Subscriptions {
             this.intervalMs = intervalMs;
         }
     }
-
-    private static final int SEQUENCE_OFFSET = Messages.HEADER_BYTES;
-    /** Every market event, and {@code DepthReply}, has its market id after the sequence number. */
-    private static final int MARKET_ID_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
 
     private static final int FIRST_ACCOUNT_TEMPLATE_ID = OrderEventDecoder.TEMPLATE_ID;
 
@@ -103,9 +95,12 @@ final class Subscriptions {
             return;
         }
         // A stream that had no sequence number yet cannot be resumed, so events may have been missed.
-        boolean isBlindResume = subscription.hasStarted && subscription.nextSequence == 0 && feed != FeedKind.DEPTH;
+        boolean isBlindResume = subscription.isAwaitingReply
+                && subscription.hasStarted
+                && subscription.nextSequence == 0
+                && feed != FeedKind.DEPTH;
         boolean hasGap = reply.status() == SubscriptionStatus.GAP || isBlindResume;
-        if (feed != FeedKind.FILLS && (hasGap || subscription.nextSequence == 0)) {
+        if (feed == FeedKind.FILLS ? reply.nextSequence() != 0 : hasGap || subscription.nextSequence == 0) {
             subscription.nextSequence = reply.nextSequence();
         }
         subscription.hasStarted = true;
@@ -116,6 +111,9 @@ final class Subscriptions {
         if (hasGap) {
             listener.onStreamGap(feed, marketId, true);
         }
+        if (feed == FeedKind.FILLS && reply.nextSequence() != 0) {
+            listener.onFillsProgress(reply.nextSequence() - 1);
+        }
     }
 
     void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
@@ -124,7 +122,7 @@ final class Subscriptions {
             return;
         }
         if (subscription.feed == FeedKind.MARKET || subscription.feed == FeedKind.ACCOUNT) {
-            long sequence = getSequence(buffer, offset);
+            long sequence = StreamEvents.getSequence(buffer, offset);
             long expectedSequence = subscription.nextSequence;
             subscription.nextSequence = sequence + 1;
             if (expectedSequence != 0 && sequence != expectedSequence) {
@@ -137,23 +135,10 @@ final class Subscriptions {
     private @Nullable Subscription findSubscription(int templateId, DirectBuffer buffer, int offset) {
         if (templateId == DepthReplyDecoder.TEMPLATE_ID || templateId < FIRST_ACCOUNT_TEMPLATE_ID) {
             FeedKind feed = templateId == DepthReplyDecoder.TEMPLATE_ID ? FeedKind.DEPTH : FeedKind.MARKET;
-            return subscriptions.get(computeKey(feed, getMarketId(buffer, offset)));
+            return subscriptions.get(computeKey(feed, StreamEvents.getMarketId(buffer, offset)));
         }
         Subscription account = subscriptions.get(computeKey(FeedKind.ACCOUNT, 0));
         return account != null ? account : subscriptions.get(computeKey(FeedKind.FILLS, 0));
-    }
-
-    static long getSequence(DirectBuffer buffer, int offset) {
-        return buffer.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
-    }
-
-    static int getMarketId(DirectBuffer buffer, int offset) {
-        return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
-    }
-
-    static boolean isEvent(int templateId) {
-        return (templateId >= BookEventDecoder.TEMPLATE_ID && templateId < AccountQueryDecoder.TEMPLATE_ID)
-                || templateId == DepthReplyDecoder.TEMPLATE_ID;
     }
 
     private static int computeKey(FeedKind feed, int marketId) {

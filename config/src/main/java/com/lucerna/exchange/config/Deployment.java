@@ -18,7 +18,8 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
 
     private static final String EXCHANGE_FILE_NAME = "lucerna.toml";
     private static final Pattern CLUSTER_FILE_NAME = Pattern.compile("cluster-([0-9]{1,9})\\.toml");
-    private static final List<String> SETTINGS_TABLES = List.of("operator", "gateway", "registry", "web");
+    private static final List<String> SETTINGS_TABLES =
+            List.of("operator", "log", "snapshot", "gateway", "registry", "web");
 
     public static boolean isInitialized(Path directory) {
         return Files.exists(directory.resolve(EXCHANGE_FILE_NAME));

@@ -4,6 +4,8 @@ import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
@@ -16,11 +18,25 @@ import org.agrona.DirectBuffer;
  */
 public record ApiKey(int keyId, String secret) {
     private static final String MAC_ALGORITHM = "HmacSHA256";
+    private static final int WEB_KEY_TAG_BYTES = 16;
+    private static final Pattern WEB_KEY_PREFIX = Pattern.compile("([0-9]{1,9})-");
 
     public static ApiKey derive(byte[] masterSecret, int keyId) {
         byte[] input = ("lucerna-api-key-v1:" + keyId).getBytes(StandardCharsets.US_ASCII);
         return new ApiKey(
                 keyId, HexFormat.of().formatHex(createMac(masterSecret).doFinal(input)));
+    }
+
+    /** Returns the name of this key in the web API. Some calls carry no signature, so it cannot be guessed. */
+    public String computeWebKey() {
+        byte[] tag = sign("lucerna-web-key-v1".getBytes(StandardCharsets.US_ASCII));
+        return keyId + "-" + HexFormat.of().formatHex(tag, 0, WEB_KEY_TAG_BYTES);
+    }
+
+    /** Returns the key id that a web key claims, or 0, which no key has. */
+    public static int parseKeyId(String webKey) {
+        Matcher matcher = WEB_KEY_PREFIX.matcher(webKey);
+        return matcher.lookingAt() ? Integer.parseInt(matcher.group(1)) : 0;
     }
 
     /** Returns the HMAC-SHA256 of the concatenated {@code parts} under this key. */

@@ -1,0 +1,30 @@
+package com.lucerna.exchange.client;
+
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/** Reads the fields that stream events share. */
+public final class StreamEvents {
+    private static final int SEQUENCE_OFFSET = Messages.HEADER_BYTES;
+    /** Every market event, and {@code DepthReply}, has its market id after the sequence number. */
+    private static final int MARKET_ID_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
+
+    private StreamEvents() {}
+
+    public static long getSequence(DirectBuffer buffer, int offset) {
+        return buffer.getLong(offset + SEQUENCE_OFFSET, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    public static int getMarketId(DirectBuffer buffer, int offset) {
+        return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
+    }
+
+    static boolean isEvent(int templateId) {
+        return (templateId >= BookEventDecoder.TEMPLATE_ID && templateId < AccountQueryDecoder.TEMPLATE_ID)
+                || templateId == DepthReplyDecoder.TEMPLATE_ID;
+    }
+}

@@ -1,0 +1,35 @@
+package com.lucerna.exchange.launcher;
+
+import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.security.SecureRandom;
+import java.util.stream.IntStream;
+
+/** Finds unused loopback ports below the kernel's ephemeral range, where no outgoing connection can take them. */
+final class FreePorts {
+    private static final int FIRST_PORT = 16_384;
+    private static final int RANGE_LENGTH = 128;
+    private static final int RANGE_COUNT = 127;
+
+    private FreePorts() {}
+
+    /** Returns the first port of a free range that holds the servers of a deployment and of several upgrades. */
+    static int findRange() {
+        return new SecureRandom()
+                .ints(RANGE_COUNT, 0, RANGE_COUNT)
+                .map(index -> FIRST_PORT + index * RANGE_LENGTH)
+                .filter(first -> IntStream.range(first, first + RANGE_LENGTH).allMatch(FreePorts::isFree))
+                .findFirst()
+                .orElseThrow(() -> new UserInputException("no " + RANGE_LENGTH + " consecutive ports are free"));
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package com.lucerna.exchange.launcher;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Runs the servers of a deployment as processes on this machine. It also controls those that an earlier command
+ * started. Thread-safe for different nodes.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+    private static final int LOG_TAIL_LINES = 12;
+
+    private final Deployment deployment;
+    private final boolean isDetached;
+    private final ProcessTable processes;
+    private final StatusClient statusClient;
+    private final Map<Node, JavaLauncher> launchers = new ConcurrentHashMap<>();
+    private volatile Function<Node, List<String>> extraOptions = _ -> List.of();
+    private volatile boolean isSpinAllowed = true;
+
+    /** Starts nothing yet. Unless {@code isDetached}, the servers that it starts die with this process. */
+    public LocalCluster(Deployment deployment, boolean isDetached) {
+        this.deployment = deployment;
+        this.isDetached = isDetached;
+        this.processes = new ProcessTable(deployment);
+        this.statusClient = new StatusClient(deployment);
+    }
+
+    /** Creates a deployment, and a cluster that is not started yet and dies with this process. */
+    public static LocalCluster create(Path directory, DeploymentPlan plan) {
+        return new LocalCluster(DeploymentBuilder.createDeployment(directory, plan), false);
+    }
+
+    /** Stops later servers from spinning even if cores are spare, for clusters that share the machine. */
+    public LocalCluster disableSpinning() {
+        isSpinAllowed = false;
+        return this;
+    }
+
+    /** Adds JVM options to the servers started from now on. */
+    public synchronized LocalCluster addJvmOptions(Function<Node, List<String>> options) {
+        Function<Node, List<String>> previous = extraOptions;
+        extraOptions = node -> Stream.concat(previous.apply(node).stream(), options.apply(node).stream())
+                .toList();
+        return this;
+    }
+
+    /** Selects the build that a server runs from its next start on. */
+    public void setLauncher(Node node, JavaLauncher launcher) {
+        launchers.put(node, launcher);
+    }
+
+    /** Starts the servers that are not running, and waits until every gateway accepts logins. */
+    public LocalCluster start() {
+        List<Node> nodes = listNodes();
+        nodes.forEach(this::startNode);
+        waitUntilReady(nodes);
+        return this;
+    }
+
+    /** Starts the operators of a cluster that {@link DeploymentBuilder#addGeneration} added. */
+    public void startGeneration(int generation, JavaLauncher launcher) {
+        for (Node node : Node.listOperators(deployment, generation)) {
+            setLauncher(node, launcher);
+            startNode(node);
+        }
+    }
+
+    /** Kills the operators of a cluster, and leaves it out of later starts. Its files stay. */
+    public void retireGeneration(int generation) {
+        try {
+            Files.writeString(
+                    getRetiredMarker(generation), "While this file exists, 'lucerna cluster' ignores this cluster.\n");
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        Node.listOperators(deployment, generation).forEach(this::killNode);
+    }
+
+    /** Starts one server unless it is running, and does not wait for it. */
+    public void startNode(Node node) {
+        if (findProcess(node).isEmpty()) {
+            JavaLauncher build = launchers.getOrDefault(node, JavaLauncher.forThisBuild());
+            boolean isSpinning = isSpinAllowed
+                    && ServerOptions.hasSpareCores(
+                            deployment,
+                            Node.listOperators(deployment, listGenerations().getLast())
+                                    .size());
+            Process process = new JavaLauncher(
+                            build.classPath(), build.mainClass(), ServerOptions.listOptions(node, isSpinning))
+                    .withOptions(extraOptions.apply(node))
+                    .withOptions(build.jvmOptions())
+                    .startProcess(node.listArguments(deployment), deployment.getLogFile(node.getName()), isDetached);
+            processes.recordProcess(node, process.toHandle());
+        }
+    }
+
+    /** Waits until the registry answers, operators have recovered and gateways accept logins. Fails if one exits. */
+    public void waitUntilReady(List<Node> nodes) {
+        Waits.waitUntil("the servers are ready; see " + deployment.directory().resolve("logs"), START_TIMEOUT, () -> {
+            nodes.forEach(this::checkRunning);
+            return statusClient.readStatuses(nodes).values().stream()
+                            .filter(status -> status.path("ready").asBoolean(true)
+                                    && !status.path("role").asString("").equals("RECOVERING"))
+                            .count()
+                    == nodes.size();
+        });
+    }
+
+    /** Throws, with the end of the server's log, unless it is running. */
+    public void checkRunning(Node node) {
+        if (findProcess(node).isEmpty()) {
+            Path logFile = deployment.getLogFile(node.getName());
+            try {
+                List<String> lines = Files.readAllLines(logFile);
+                throw new UserInputException(node.getName() + " has exited; " + logFile + " ends with:\n"
+                        + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
+            } catch (IOException exception) {
+                throw new UserInputException(node.getName() + " is not running", exception);
+            }
+        }
+    }
+
+    /** Sends SIGKILL, and waits for the process to end. */
+    public void killNode(Node node) {
+        findProcess(node).ifPresent(ProcessHandle::destroyForcibly);
+        Waits.waitUntil(
+                node.getName() + " has exited",
+                START_TIMEOUT,
+                () -> findProcess(node).isEmpty());
+    }
+
+    /** Sends SIGTERM, on which a gateway drains, and SIGKILL to those that have not ended in time. */
+    public void stopNodes(List<Node> nodes) {
+        nodes.forEach(node -> findProcess(node).ifPresent(ProcessHandle::destroy));
+        Waits.pollUntil(
+                STOP_TIMEOUT,
+                () -> nodes.stream().allMatch(node -> findProcess(node).isEmpty()));
+        nodes.forEach(this::killNode);
+    }
+
+    public Optional<ProcessHandle> findProcess(Node node) {
+        return processes.findProcess(node);
+    }
+
+    public Optional<Node> findLeader() {
+        return statusClient.findLeader(listOperators());
+    }
+
+    public Node waitForLeader() {
+        return Waits.waitForValue("an operator leads", START_TIMEOUT, this::findLeader);
+    }
+
+    /** Returns the generations that are not retired, in ascending order. */
+    public List<Integer> listGenerations() {
+        return deployment.listGenerations().stream()
+                .filter(generation -> !Files.exists(getRetiredMarker(generation)))
+                .toList();
+    }
+
+    /** Returns the operators of all clusters that are not retired. */
+    public List<Node> listOperators() {
+        return listGenerations().stream()
+                .flatMap(generation -> Node.listOperators(deployment, generation).stream())
+                .toList();
+    }
+
+    public List<Node> listNodes() {
+        return Stream.of(List.of(Node.REGISTRY), listOperators(), Node.listGateways(deployment))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    public Deployment getDeployment() {
+        return deployment;
+    }
+
+    public StatusClient getStatusClient() {
+        return statusClient;
+    }
+
+    private Path getRetiredMarker(int generation) {
+        return deployment.directory().resolve("cluster-" + generation + ".retired");
+    }
+
+    /** Kills every server. That is safe: whatever was acknowledged is synced. */
+    @Override
+    public void close() {
+        List<Node> nodes = listNodes();
+        nodes.forEach(node -> findProcess(node).ifPresent(ProcessHandle::destroyForcibly));
+        nodes.forEach(this::killNode);
+    }
+}

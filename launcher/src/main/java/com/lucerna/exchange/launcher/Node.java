@@ -1,0 +1,74 @@
+package com.lucerna.exchange.launcher;
+
+import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeConfig;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One server of a deployment. {@code generation} is 0 except for an operator. */
+public record Node(Kind kind, int generation, int id) {
+    public static final Node REGISTRY = new Node(Kind.REGISTRY, 0, 0);
+
+    /** The three servers. */
+    public enum Kind {
+        REGISTRY,
+        OPERATOR,
+        GATEWAY
+    }
+
+    public static Node ofOperator(int generation, int operatorId) {
+        return new Node(Kind.OPERATOR, generation, operatorId);
+    }
+
+    public static Node ofGateway(int gatewayIndex) {
+        return new Node(Kind.GATEWAY, 0, gatewayIndex);
+    }
+
+    public static List<Node> listOperators(Deployment deployment, int generation) {
+        return IntStream.range(0, deployment.loadCluster(generation).operators().size())
+                .mapToObj(id -> ofOperator(generation, id))
+                .toList();
+    }
+
+    public static List<Node> listGateways(Deployment deployment) {
+        return IntStream.range(0, deployment.exchange().gateways().size())
+                .mapToObj(Node::ofGateway)
+                .toList();
+    }
+
+    public String getName() {
+        return switch (kind) {
+            case REGISTRY -> Deployment.REGISTRY_NAME;
+            case OPERATOR -> Deployment.getOperatorName(generation, id);
+            case GATEWAY -> Deployment.getGatewayName(id);
+        };
+    }
+
+    /** Returns the arguments of {@code lucerna} that run this server. */
+    public List<String> listArguments(Deployment deployment) {
+        String directory = deployment.directory().toString();
+        return switch (kind) {
+            case REGISTRY -> List.of("registry", "--dir", directory);
+            case OPERATOR -> List.of("operator", "--dir", directory, "--generation", "" + generation, "--id", "" + id);
+            case GATEWAY -> List.of("gateway", "--dir", directory, "--id", "" + id);
+        };
+    }
+
+    public InetSocketAddress getStatusAddress(Deployment deployment) {
+        ExchangeConfig exchange = deployment.exchange();
+        return switch (kind) {
+            case REGISTRY ->
+                InetSocketAddress.createUnresolved(
+                        exchange.registry().host(), exchange.registry().statusPort());
+            case GATEWAY ->
+                InetSocketAddress.createUnresolved(
+                        exchange.getGateway(id).host(), exchange.getGateway(id).statusPort());
+            case OPERATOR -> {
+                OperatorConfig operator = deployment.loadCluster(generation).getOperator(id);
+                yield InetSocketAddress.createUnresolved(operator.host(), operator.statusPort());
+            }
+        };
+    }
+}

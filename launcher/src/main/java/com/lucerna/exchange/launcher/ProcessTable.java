@@ -1,0 +1,67 @@
+package com.lucerna.exchange.launcher;
+
+import com.lucerna.exchange.config.Deployment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The processes of a deployment on this machine, recorded in {@code run/} so that a later command finds them. */
+final class ProcessTable {
+    private final Deployment deployment;
+
+    ProcessTable(Deployment deployment) {
+        this.deployment = deployment;
+    }
+
+    void recordProcess(Node node, ProcessHandle process) {
+        try {
+            Files.createDirectories(getPidFile(node).getParent());
+            Files.writeString(
+                    getPidFile(node),
+                    process.pid() + " " + readStartTicks(process.pid()).orElse("") + "\n");
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** The start time tells the recorded process from a later one with the same id. */
+    Optional<ProcessHandle> findProcess(Node node) {
+        try {
+            String[] fields = Files.readString(getPidFile(node)).strip().split(" ", -1);
+            if (fields.length != 2) {
+                return Optional.empty();
+            }
+            long pid = Long.parseLong(fields[0]);
+            return readStartTicks(pid).filter(fields[1]::equals).flatMap(_ -> ProcessHandle.of(pid));
+        } catch (NoSuchFileException exception) {
+            return Optional.empty();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /**
+     * Returns field 22 of proc_pid_stat(5), which a clock change does not affect, or nothing once the process has
+     * released its files: it is gone, or a zombie with no other thread.
+     */
+    private static Optional<String> readStartTicks(long pid) {
+        int firstFieldNumber = 3;
+        int threadCountFieldNumber = 20;
+        int startTimeFieldNumber = 22;
+        try {
+            String stat = Files.readString(Path.of("/proc", Long.toString(pid), "stat"));
+            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+            boolean hasExited = fields[0].equals("Z") && fields[threadCountFieldNumber - firstFieldNumber].equals("1");
+            return hasExited ? Optional.empty() : Optional.of(fields[startTimeFieldNumber - firstFieldNumber]);
+        } catch (IOException exception) {
+            return Optional.empty();
+        }
+    }
+
+    private Path getPidFile(Node node) {
+        return deployment.directory().resolve("run").resolve(node.getName() + ".pid");
+    }
+}

@@ -1,0 +1,80 @@
+package com.lucerna.exchange.launcher;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads the {@code /status} documents of a deployment's servers, on any host. */
+public final class StatusClient {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(TIMEOUT)
+            .build();
+
+    private final Deployment deployment;
+
+    public StatusClient(Deployment deployment) {
+        this.deployment = deployment;
+    }
+
+    /** Returns nothing if the server does not answer within a second. */
+    public Optional<JsonNode> readStatus(Node node) {
+        return requestStatus(node).join();
+    }
+
+    /** Reads in parallel, and returns the servers that answered, in the order given. */
+    public Map<Node, JsonNode> readStatuses(List<Node> nodes) {
+        List<CompletableFuture<Optional<JsonNode>>> replies =
+                nodes.stream().map(this::requestStatus).toList();
+        Map<Node, JsonNode> statuses = new LinkedHashMap<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            Node node = nodes.get(index);
+            replies.get(index).join().ifPresent(status -> statuses.put(node, status));
+        }
+        return statuses;
+    }
+
+    /** Returns the one of {@code operators} that serves clients: the leader with the highest generation and term. */
+    public Optional<Node> findLeader(List<Node> operators) {
+        return selectLeader(readStatuses(operators));
+    }
+
+    static Optional<Node> selectLeader(Map<Node, JsonNode> statuses) {
+        return statuses.entrySet().stream()
+                .filter(entry -> entry.getValue().path("role").asString("").equals("LEADER"))
+                .max(Comparator.<Map.Entry<Node, JsonNode>>comparingInt(
+                                entry -> entry.getKey().generation())
+                        .thenComparingLong(
+                                entry -> entry.getValue().path("term").asLong(0)))
+                .map(Map.Entry::getKey);
+    }
+
+    private CompletableFuture<Optional<JsonNode>> requestStatus(Node node) {
+        InetSocketAddress address = node.getStatusAddress(deployment);
+        try {
+            var uri = new URI("http", null, address.getHostString(), address.getPort(), "/status", null, null);
+            return HTTP.sendAsync(
+                            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+                    .thenApply(response -> Optional.of(JsonMapper.shared().readTree(response.body())))
+                    .exceptionally(_ -> Optional.empty());
+        } catch (URISyntaxException exception) {
+            throw new UserInputException("host=" + address.getHostString() + " is not valid in a URL", exception);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.lucerna.exchange.launcher.command;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.launcher.ClusterReport;
+import com.lucerna.exchange.launcher.LocalCluster;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lucerna cluster}. */
+@Command(
+        name = "cluster",
+        description = "Start, inspect and stop the servers of a deployment.",
+        subcommands = {ClusterCommand.Up.class, ClusterCommand.Status.class, ClusterCommand.Down.class})
+public final class ClusterCommand implements Subcommand {
+    @Command(
+            name = "up",
+            description =
+                    "Start the servers that are not running, on this machine and in the background. A missing deployment is created with the defaults of 'lucerna init'.")
+    static final class Up implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Override
+        public void run() {
+            if (!Deployment.isInitialized(deploymentOption.getDirectory())) {
+                new InitCommand().createDeployment(deploymentOption.getDirectory());
+            }
+            LocalCluster cluster = new LocalCluster(deploymentOption.loadDeployment(), true).start();
+            ClusterReport.collect(cluster).print(System.out);
+        }
+    }
+
+    @Command(name = "status", description = "Show every server. The exit code is 1 unless an operator leads.")
+    static final class Status implements Callable<Integer> {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Option(names = "--json", description = "Print each server's whole status document.")
+        private boolean isJson;
+
+        @Override
+        public Integer call() {
+            var report = ClusterReport.collect(new LocalCluster(deploymentOption.loadDeployment(), true));
+            if (isJson) {
+                System.out.println(report.toJson().toPrettyString());
+            } else {
+                report.print(System.out);
+            }
+            return report.findLeader().isPresent() ? 0 : 1;
+        }
+    }
+
+    @Command(name = "down", description = "Stop the servers on this machine. Their data stays.")
+    static final class Down implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Override
+        public void run() {
+            new LocalCluster(deploymentOption.loadDeployment(), true).close();
+            System.out.println("Stopped.");
+        }
+    }
+}

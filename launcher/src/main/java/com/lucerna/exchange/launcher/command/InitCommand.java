@@ -1,0 +1,73 @@
+package com.lucerna.exchange.launcher.command;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lucerna init}. */
+@Command(
+        name = "init",
+        description = "Create the configuration, keys and certificates of a new exchange.",
+        showDefaultValues = true)
+public final class InitCommand implements Subcommand, Runnable {
+    @Mixin
+    private final DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Option(names = "--operators", split = ",", paramLabel = "HOST", description = "The hosts of 3 to 5 operators.")
+    private List<String> operatorHosts = Collections.nCopies(3, DeploymentPlan.LOOPBACK);
+
+    @Option(names = "--gateways", split = ",", paramLabel = "HOST", description = "One host for each gateway.")
+    private List<String> gatewayHosts = Collections.nCopies(2, DeploymentPlan.LOOPBACK);
+
+    @Option(names = "--registry", paramLabel = "HOST")
+    private String registryHost = DeploymentPlan.LOOPBACK;
+
+    @Option(names = "--shards", paramLabel = "COUNT", description = "The client threads of each gateway.")
+    private int shardCount = 1;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of the consecutive ports to use; 0 picks free ones.")
+    private int basePort = 7400;
+
+    @Option(names = "--epoch-s", paramLabel = "SECONDS", description = "The time between checkpoints.")
+    private int epochLengthSeconds = 600;
+
+    @Option(
+            names = "--election-timeout-ms",
+            paramLabel = "MS",
+            description = "Keep it above five round trips between operators.")
+    private int electionTimeoutMs = DeploymentPlan.DEFAULT_ELECTION_TIMEOUT_MS;
+
+    @Option(names = "--faucet", description = "Let anyone create test money at the registry.")
+    private boolean hasFaucet;
+
+    @Override
+    public void run() {
+        createDeployment(deploymentOption.getDirectory());
+    }
+
+    void createDeployment(Path directory) {
+        var plan = new DeploymentPlan(
+                operatorHosts,
+                gatewayHosts,
+                registryHost,
+                shardCount,
+                basePort,
+                TimeUnit.SECONDS.toMillis(epochLengthSeconds),
+                electionTimeoutMs,
+                hasFaucet);
+        Deployment deployment = DeploymentBuilder.createDeployment(directory, plan);
+        System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
+    }
+}
