@@ -1,0 +1,43 @@
+package com.lucerna.exchange.cli.trading;
+
+import static com.lucerna.exchange.client.Decimals.toCashAmount;
+
+import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.config.Subcommand;
+import picocli.CommandLine.Command;
+
+/** {@code lucerna account}. */
+@Command(name = "account", description = "Show the balance, margin and positions of the account.")
+public final class AccountCommand extends TraderCommand implements Subcommand {
+    @Override
+    int runCommand(ExchangeClient client) {
+        AccountState account = client.getAccount();
+        var balance =
+                new TextTable("ACCOUNT", "CASH", "EQUITY", "INITIAL_MARGIN", "MAINTENANCE_MARGIN", "WITHDRAWABLE");
+        balance.addRow(
+                account.accountId(),
+                toCashAmount(account.cash()),
+                toCashAmount(account.equity()),
+                toCashAmount(account.initialMargin()),
+                toCashAmount(account.maintenanceMargin()),
+                toCashAmount(account.withdrawable()));
+        balance.print(getOutput());
+        MarketDirectory markets = MarketDirectory.read(client);
+        var positions = new TextTable("MARKET", "POSITION", "COST", "MARK", "OPEN_BUYS", "OPEN_SELLS");
+        for (AccountState.Position position : account.positions()) {
+            MarketParameters market = markets.getMarket(position.marketId());
+            positions.addRow(
+                    market.symbol(),
+                    market.toQuantity(position.lots()),
+                    toCashAmount(position.cost()),
+                    market.toPrice(position.markPriceTicks()),
+                    market.toQuantity(position.openBuyLots()),
+                    market.toQuantity(position.openSellLots()));
+        }
+        getOutput().println();
+        positions.print(getOutput());
+        return 0;
+    }
+}

@@ -1,0 +1,183 @@
+package com.lucerna.exchange.cli.trading;
+
+import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeStatistics;
+import com.lucerna.exchange.client.Scope;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lucerna admin}. */
+@Command(
+        name = "admin",
+        description = "Administer accounts, API keys and markets with signed, logged commands.",
+        subcommands = {
+            AdminCommand.CreateAccount.class,
+            AdminCommand.SetLimits.class,
+            AdminCommand.IssueKey.class,
+            AdminCommand.RevokeKey.class,
+            SetMarketCommand.class,
+            AdminCommand.SetMode.class,
+            AdminCommand.SetWithdrawals.class,
+            AdminCommand.SetEpochLength.class,
+            AdminCommand.SetDisconnectGrace.class
+        })
+public final class AdminCommand implements Subcommand {
+    /** A command that issues the next free API key. */
+    abstract static class KeyIssuingCommand extends SignedCommand {
+        @Option(
+                names = "--scopes",
+                split = ",",
+                paramLabel = "SCOPE",
+                description = "Of read, trade, withdraw, oracle and admin. Default: read,trade.")
+        private List<Scope> scopes = List.of();
+
+        final String addKey(ExchangeStatistics statistics, int accountId, AdminCommands commands) {
+            int keyId = statistics.maxKeyId() + 1;
+            commands.issueKey(
+                    keyId, accountId, scopes.isEmpty() ? Set.of(Scope.READ, Scope.TRADE) : Set.copyOf(scopes));
+            ApiKey key = DeploymentClients.deriveApiKey(deploymentOption.loadDeployment(), keyId);
+            return "account=" + accountId + " key=" + keyId + " web_key=" + key.computeWebKey() + " secret="
+                    + key.secret();
+        }
+    }
+
+    @Command(name = "create-account", description = "Create the next account with one API key, and print both.")
+    static final class CreateAccount extends KeyIssuingCommand {
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            ExchangeStatistics statistics = client.getStatistics();
+            int accountId = statistics.maxAccountId() + 1;
+            return addKey(statistics, accountId, commands.setAccount(accountId, 0, 0));
+        }
+    }
+
+    @Command(name = "issue-key", description = "Issue another API key for an account, and print it.")
+    static final class IssueKey extends KeyIssuingCommand {
+        @Parameters(paramLabel = "ACCOUNT")
+        private int accountId;
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            return addKey(client.getStatistics(), accountId, commands);
+        }
+    }
+
+    @Command(name = "set-limits", description = "Set both limits of an account; 0 selects the default.")
+    static final class SetLimits extends SignedCommand {
+        @Parameters(paramLabel = "ACCOUNT")
+        private int accountId;
+
+        @Option(names = "--max-open-orders", paramLabel = "COUNT", required = true)
+        private int maxOpenOrders;
+
+        @Option(
+                names = "--requests-per-second",
+                paramLabel = "RATE",
+                required = true,
+                description = "Applies from the next login.")
+        private int requestsPerSecond;
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            commands.setAccount(accountId, maxOpenOrders, requestsPerSecond);
+            return "set the limits of account " + accountId;
+        }
+    }
+
+    @Command(name = "revoke-key", description = "Revoke an API key and end its sessions.")
+    static final class RevokeKey extends SignedCommand {
+        @Parameters(paramLabel = "KEY")
+        private int revokedKeyId;
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            commands.revokeKey(revokedKeyId);
+            return "revoked key " + revokedKeyId;
+        }
+    }
+
+    @Command(name = "set-mode", description = "Set the trading mode of one market, or of all.")
+    static final class SetMode extends SignedCommand {
+        private static final Map<String, MarketMode> MODES = Map.of(
+                "open",
+                MarketMode.OPEN,
+                "post-only",
+                MarketMode.POST_ONLY,
+                "cancel-only",
+                MarketMode.CANCEL_ONLY,
+                "halted",
+                MarketMode.HALTED);
+
+        @Parameters(index = "0", paramLabel = "open|post-only|cancel-only|halted")
+        private String modeName = "";
+
+        @Parameters(index = "1", paramLabel = "MARKET", arity = "0..1")
+        private String symbol = "";
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            MarketMode mode = MODES.get(modeName);
+            if (mode == null) {
+                throw new UserInputException("mode=" + modeName + " is not open, post-only, cancel-only or halted");
+            }
+            commands.setMarketMode(MarketDirectory.read(client).getMarketFilter(symbol), mode);
+            return (symbol.isEmpty() ? "every market" : symbol) + " is " + modeName;
+        }
+    }
+
+    @Command(name = "set-withdrawals", description = "Pause or resume withdrawal requests.")
+    static final class SetWithdrawals extends SignedCommand {
+        enum State {
+            OPEN,
+            PAUSED
+        }
+
+        @Parameters(paramLabel = "open|paused")
+        private State state = State.OPEN;
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            commands.setWithdrawalsPaused(state == State.PAUSED);
+            return "withdrawals are " + state.name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    @Command(name = "set-epoch-length", description = "Set the time between checkpoints, counted from now.")
+    static final class SetEpochLength extends SignedCommand {
+        @Parameters(paramLabel = "SECONDS")
+        private int lengthSeconds;
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            long lengthMs = TimeUnit.SECONDS.toMillis(lengthSeconds);
+            commands.setEpochSchedule(client.getStatistics().timeMs() + lengthMs, lengthMs);
+            return "epochs last " + lengthSeconds + " s";
+        }
+    }
+
+    @Command(
+            name = "set-disconnect-grace",
+            description = "Set the time from a lost connection to cancel-on-disconnect.")
+    static final class SetDisconnectGrace extends SignedCommand {
+        @Parameters(paramLabel = "MILLISECONDS")
+        private long graceMs;
+
+        @Override
+        String addCommands(ExchangeClient client, AdminCommands commands) {
+            commands.setDisconnectGrace(graceMs);
+            return "the grace period is " + graceMs + " ms";
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package com.lucerna.exchange.cli.trading;
+
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.ApiKey;
+import java.io.PrintWriter;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that logs in at a gateway, does one thing and logs out. */
+abstract class ClientCommand implements Callable<Integer> {
+    static final int EXIT_REJECTED = 3;
+    static final int EXIT_REFUSED = 4;
+    static final int EXIT_UNKNOWN = 5;
+
+    /** Commands use slots of their own, so that they never end the connection of a trading program. */
+    private static final int FIRST_SLOT = 200;
+
+    private static final int SLOT_COUNT = 32;
+
+    @Mixin
+    final DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    abstract int getKeyId();
+
+    /** Returns the exit code. */
+    abstract int runCommand(ExchangeClient client);
+
+    @Override
+    public final Integer call() {
+        Deployment deployment = deploymentOption.loadDeployment();
+        var options = SessionOptions.createDefault(
+                        DeploymentClients.listGateways(deployment, getKeyId()), loadApiKey(deployment))
+                .withSlot(FIRST_SLOT + (int) (ProcessHandle.current().pid() % SLOT_COUNT));
+        try (var client = ExchangeClient.connect(options, deployment.getAuthorityCertificateFile())) {
+            return runCommand(client);
+        } catch (ExchangeException.Refused refusal) {
+            return reportFailure(refusal.getMessage() + "; nothing took effect", EXIT_REFUSED);
+        } catch (ExchangeException.OutcomeUnknown unknown) {
+            return reportFailure(
+                    unknown.getMessage() + " until it expires; read the account before retrying", EXIT_UNKNOWN);
+        } catch (ExchangeException | IllegalArgumentException exception) {
+            throw new UserInputException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    ApiKey loadApiKey(Deployment deployment) {
+        return DeploymentClients.deriveApiKey(deployment, getKeyId());
+    }
+
+    /** Prints {@code message} if the command succeeded and the reject code otherwise, and returns the exit code. */
+    final int reportResult(CommandResult result, String message) {
+        if (!result.isOk()) {
+            return reportFailure("rejected: " + result.code(), EXIT_REJECTED);
+        }
+        getOutput().println(message);
+        return 0;
+    }
+
+    private int reportFailure(String message, int exitCode) {
+        Objects.requireNonNull(spec).commandLine().getErr().println(message);
+        return exitCode;
+    }
+
+    final PrintWriter getOutput() {
+        return Objects.requireNonNull(spec).commandLine().getOut();
+    }
+}

@@ -1,0 +1,49 @@
+package com.lucerna.exchange.cli.trading;
+
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.config.UserInputException;
+import java.util.List;
+import java.util.Optional;
+
+/** The listed markets, by symbol or id. */
+record MarketDirectory(List<MarketState> markets) {
+    static MarketDirectory read(ExchangeClient client) {
+        return new MarketDirectory(client.getMarkets());
+    }
+
+    Optional<MarketParameters> findMarket(String symbol) {
+        return markets.stream()
+                .map(MarketState::parameters)
+                .filter(market -> market.symbol().equalsIgnoreCase(symbol))
+                .findFirst();
+    }
+
+    MarketParameters getMarket(String symbol) {
+        return findMarket(symbol)
+                .orElseThrow(
+                        () -> new UserInputException("market=" + symbol + " is not listed; see 'lucerna markets'"));
+    }
+
+    MarketParameters getMarket(int marketId) {
+        return markets.stream()
+                .map(MarketState::parameters)
+                .filter(market -> market.marketId() == marketId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the id of the market, or 0, which means all markets, if {@code symbol} is empty. */
+    int getMarketFilter(String symbol) {
+        return symbol.isEmpty() ? 0 : getMarket(symbol).marketId();
+    }
+
+    int getNextMarketId() {
+        return markets.stream()
+                        .mapToInt(market -> market.parameters().marketId())
+                        .max()
+                        .orElse(0)
+                + 1;
+    }
+}

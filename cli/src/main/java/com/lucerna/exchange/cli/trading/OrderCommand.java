@@ -1,0 +1,106 @@
+package com.lucerna.exchange.cli.trading;
+
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import java.math.BigDecimal;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lucerna order}. */
+@Command(
+        name = "order",
+        description = "Place, amend, cancel and list orders.",
+        subcommands = {
+            PlaceOrderCommand.class,
+            OrderCommand.Amend.class,
+            OrderCommand.Cancel.class,
+            OrderCommand.CancelAll.class,
+            OrderCommand.ListOpen.class
+        })
+public final class OrderCommand implements Subcommand {
+    static String describeOrder(CommandResult result, MarketParameters market) {
+        return "order " + result.orderId() + " " + result.status() + " filled="
+                + market.toQuantity(result.filledLots()).toPlainString() + " remaining="
+                + market.toQuantity(result.remainingLots()).toPlainString();
+    }
+
+    @Command(name = "amend", description = "Change the price or the total quantity of an order.")
+    static final class Amend extends TraderCommand {
+        @Parameters(paramLabel = "ORDER_ID")
+        private long orderId;
+
+        @Option(names = "--price")
+        private BigDecimal price = BigDecimal.ZERO;
+
+        @Option(names = "--quantity", description = "The new total, fills included.")
+        private BigDecimal quantity = BigDecimal.ZERO;
+
+        @Override
+        int runCommand(ExchangeClient client) {
+            OrderState order = client.call(session -> session.readOrder(orderId, ""))
+                    .orElseThrow(() ->
+                            new UserInputException("orderId=" + orderId + " is not an open order of this account"));
+            MarketParameters market = MarketDirectory.read(client).getMarket(order.marketId());
+            CommandResult result =
+                    client.execute(new Commands().amendOrder(orderId, market.toTicks(price), market.toLots(quantity)));
+            return reportResult(result, describeOrder(result, market));
+        }
+    }
+
+    @Command(name = "cancel", description = "Cancel one order.")
+    static final class Cancel extends TraderCommand {
+        @Parameters(paramLabel = "ORDER_ID")
+        private long orderId;
+
+        @Override
+        int runCommand(ExchangeClient client) {
+            return reportResult(client.cancelOrder(orderId), "order " + orderId + " CANCELLED");
+        }
+    }
+
+    @Command(name = "cancel-all", description = "Cancel all orders of the account, or those in one market.")
+    static final class CancelAll extends TraderCommand {
+        @Parameters(paramLabel = "MARKET", arity = "0..1")
+        private String symbol = "";
+
+        @Override
+        int runCommand(ExchangeClient client) {
+            int marketId = MarketDirectory.read(client).getMarketFilter(symbol);
+            CommandResult result = client.execute(new Commands().cancelAllOrders(marketId, SideFilter.BOTH));
+            return reportResult(result, "cancelled " + result.value() + " orders");
+        }
+    }
+
+    @Command(name = "list", description = "List the open orders of the account, or those in one market.")
+    static final class ListOpen extends TraderCommand {
+        @Parameters(paramLabel = "MARKET", arity = "0..1")
+        private String symbol = "";
+
+        @Override
+        int runCommand(ExchangeClient client) {
+            MarketDirectory markets = MarketDirectory.read(client);
+            var table = new TextTable("ORDER", "MARKET", "SIDE", "PRICE", "QUANTITY", "FILLED", "STATUS", "CLIENT_ID");
+            for (OrderState order : client.getOpenOrders(markets.getMarketFilter(symbol))) {
+                MarketParameters market = markets.getMarket(order.marketId());
+                table.addRow(
+                        order.orderId(),
+                        market.symbol(),
+                        order.side(),
+                        market.toPrice(order.priceTicks()),
+                        market.toQuantity(order.quantityLots()),
+                        market.toQuantity(order.filledLots()),
+                        order.status(),
+                        order.clientOrderId());
+            }
+            table.print(getOutput());
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package com.lucerna.exchange.cli.trading;
+
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.config.Subcommand;
+import java.math.BigDecimal;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code lucerna withdraw}. */
+@Command(name = "withdraw", description = "Debit the account; 'lucerna claim' pays it after the next checkpoint.")
+public final class WithdrawCommand extends TraderCommand implements Subcommand {
+    @Parameters(paramLabel = "AMOUNT")
+    private BigDecimal amount = BigDecimal.ZERO;
+
+    @Override
+    int runCommand(ExchangeClient client) {
+        CommandResult result = client.withdraw(Decimals.toCashUnits(amount));
+        return reportResult(
+                result,
+                "withdrew " + amount.toPlainString() + "; the lifetime total is "
+                        + Decimals.toCashAmount(result.value()).toPlainString());
+    }
+}
