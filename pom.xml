@@ -21,6 +21,7 @@
     <module>registry</module>
     <module>operator</module>
     <module>gateway</module>
+    <module>webapi</module>
     <module>launcher</module>
     <module>reference</module>
     <module>checker</module>

@@ -1,0 +1,120 @@
+package com.lucerna.exchange.webapi;
+
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.Depth;
+import com.lucerna.exchange.client.SessionGroup;
+import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.client.StreamEvents;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.webapi.MarketStream.Topic;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The gateway's own session, and what it keeps from it: markets, public streams, tickers and the fill history. */
+final class PublicData implements SessionListener {
+    private static final Map<String, Topic> TOPICS = Map.of(
+            "depth",
+            Topic.DEPTH,
+            "bookTicker",
+            Topic.BOOK_TICKER,
+            "trade",
+            Topic.TRADE,
+            "aggTrade",
+            Topic.AGGREGATE_TRADE,
+            "markPrice",
+            Topic.MARK_PRICE);
+
+    private final Int2ObjectHashMap<MarketStream> streams = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<TradeStatistics> statistics = new Int2ObjectHashMap<>();
+    private final FillEventDecoder fill = new FillEventDecoder();
+    private final AsyncSession session;
+    private final MarketCatalog catalog;
+    private final FillHistory fills;
+
+    PublicData(SessionGroup group, SessionOptions options, FillHistory fills) {
+        this.fills = fills;
+        this.session = new AsyncSession(group, options, this);
+        this.catalog = new MarketCatalog(session);
+        session.getSession().subscribe(FeedKind.FILLS, 0, 0);
+    }
+
+    AsyncSession getSession() {
+        return session;
+    }
+
+    MarketCatalog getCatalog() {
+        return catalog;
+    }
+
+    FillHistory getFills() {
+        return fills;
+    }
+
+    MarketStream getStream(int marketId) {
+        return streams.computeIfAbsent(marketId, _ -> new MarketStream(session.getSession(), catalog, marketId));
+    }
+
+    TradeStatistics getStatistics(int marketId) {
+        return statistics.computeIfAbsent(marketId, _ -> new TradeStatistics());
+    }
+
+    /** Starts or ends a stream named like {@code btcusdt@depth@100ms}. The interval suffix is ignored. */
+    CompletableFuture<Void> setSubscribed(String streamName, Subscriber subscriber, boolean isSubscribed) {
+        String[] parts = streamName.split("@", -1);
+        Topic topic = parts.length < 2 ? null : TOPICS.get(parts[1]);
+        if (topic == null) {
+            throw new ApiException(ApiException.BAD_PARAMETER, "The stream " + streamName + " is not supported.");
+        }
+        return catalog.resolveMarket(parts[0]).thenAccept(market -> {
+            if (isSubscribed) {
+                getStream(market.getId()).addSubscriber(topic, subscriber);
+            } else {
+                getStream(market.getId()).removeSubscriber(topic, subscriber);
+            }
+        });
+    }
+
+    void removeSubscriber(Subscriber subscriber) {
+        streams.values()
+                .forEach(stream -> TOPICS.values().forEach(topic -> stream.removeSubscriber(topic, subscriber)));
+    }
+
+    @Override
+    public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+        switch (feed) {
+            case FILLS -> {
+                Messages.wrapDecoder(fill, buffer, offset);
+                if (fills.addFill(buffer, offset) && fill.side() == Side.BUY && fill.kind() != FillKind.DELEVERAGE) {
+                    getStatistics(fill.marketId()).addTrade(fill.timeMs(), fill.priceTicks(), fill.lots());
+                }
+            }
+            case DEPTH -> {
+                Depth depth = Depth.decode(buffer, offset);
+                getStream(depth.marketId()).advanceDepth(depth);
+            }
+            default ->
+                getStream(StreamEvents.getMarketId(buffer, offset)).handleMarketEvent(templateId, buffer, offset);
+        }
+    }
+
+    @Override
+    public void onFillsProgress(long position) {
+        fills.advanceTo(position);
+    }
+
+    @Override
+    public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+        if (feed == FeedKind.FILLS) {
+            fills.clear();
+        } else if (feed == FeedKind.MARKET) {
+            getStream(marketId).handleGap();
+        }
+    }
+}

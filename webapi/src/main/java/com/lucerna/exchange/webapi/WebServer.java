@@ -1,0 +1,116 @@
+package com.lucerna.exchange.webapi;
+
+import com.lucerna.exchange.config.UserInputException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Accepts HTTPS and secure WebSocket connections, within limits of count, size and idle time. */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
+final class WebServer implements AutoCloseable {
+    private static final int MAX_REQUEST_BYTES = 64 << 10;
+    private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final int IDLE_TIMEOUT_S = 60;
+
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final EventLoopGroup eventLoops;
+
+    WebServer(InetSocketAddress address, SslContext tls, WebSettings settings, ApiExecutor executor) {
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                settings.threadCount(), new DefaultThreadFactory("web", true), EpollIoHandler.newFactory());
+        var binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(EpollServerSocketChannel.class)
+                .childOption(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES))
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+                        if (connectionCount.incrementAndGet() > settings.maxConnections()) {
+                            channel.close();
+                        } else {
+                            addHandlers(channel, tls, executor);
+                        }
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new UserInputException("cannot listen on web_port address=" + address + ": " + binding.cause());
+        }
+    }
+
+    private static void addHandlers(Channel channel, SslContext tls, ApiExecutor executor) {
+        channel.pipeline()
+                .addLast(
+                        tls.newHandler(channel.alloc()),
+                        new FlushConsolidationHandler(
+                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+                        new HttpServerKeepAliveHandler(),
+                        new HttpObjectAggregator(MAX_REQUEST_BYTES),
+                        // After the aggregator, so that a request that trickles in does not count as activity.
+                        new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
+                        new UpgradeHandler(),
+                        new RestHandler(executor),
+                        new WebSocketHandler(executor, channel));
+    }
+
+    /** Installs the WebSocket protocol when a request asks for it, whatever its path. */
+    private static final class UpgradeHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (message instanceof FullHttpRequest request
+                    && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
+                var config = WebSocketServerProtocolConfig.newBuilder()
+                        .websocketPath("/")
+                        .checkStartsWith(true)
+                        .maxFramePayloadLength(MAX_REQUEST_BYTES)
+                        .build();
+                context.pipeline()
+                        .addAfter(context.name(), null, new WebSocketFrameAggregator(MAX_REQUEST_BYTES))
+                        .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config))
+                        .remove(this);
+            }
+            context.fireChannelRead(message);
+        }
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    void scheduleEvery(long periodMs, Runnable task) {
+        eventLoops.scheduleWithFixedDelay(task, periodMs, periodMs, TimeUnit.MILLISECONDS);
+    }
+}

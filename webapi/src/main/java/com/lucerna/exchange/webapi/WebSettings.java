@@ -1,0 +1,23 @@
+package com.lucerna.exchange.webapi;
+
+import com.lucerna.exchange.config.ConfigChecks;
+
+/**
+ * The {@code [web]} table of the settings file.
+ *
+ * @param quoteAsset the name of the currency of all prices and balances
+ * @param fillHistorySize the most recent fills, of all accounts, that the gateway keeps
+ * @param maxSessions the most API keys in use at once; each takes two file descriptors
+ */
+record WebSettings(
+        boolean enabled, String quoteAsset, int threadCount, int fillHistorySize, int maxSessions, int maxConnections) {
+    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 2, 1 << 20, 1_000, 3_000);
+
+    WebSettings {
+        ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");
+        ConfigChecks.checkRange("thread_count", threadCount, 1, 64);
+        ConfigChecks.checkRange("fill_history_size", fillHistorySize, 1, 1 << 24);
+        ConfigChecks.checkRange("max_sessions", maxSessions, 1, 1 << 20);
+        ConfigChecks.checkRange("max_connections", maxConnections, 1, 1 << 20);
+    }
+}
