@@ -19,7 +19,7 @@ public record CommandResult(
         long filledLots,
         long remainingLots,
         long value) {
-    static CommandResult decode(ResultDecoder result) {
+    public static CommandResult decode(ResultDecoder result) {
         return new CommandResult(
                 result.sequence(),
                 result.position(),

@@ -1,0 +1,42 @@
+package com.lucerna.exchange.checker;
+
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Compares the open orders that an account reads, with no request in flight, with those that its results left open.
+ * An order that the read lacks may have traded, which the {@link BookLedger} comparison decides.
+ */
+public final class OpenOrderAudit {
+    private final int accountId;
+    private final ViolationLog violations;
+    private final Long2LongHashMap unmatchedTerms = new Long2LongHashMap(OrderTerms.CLOSED);
+
+    public OpenOrderAudit(int accountId, ViolationLog violations) {
+        this.accountId = accountId;
+        this.violations = violations;
+    }
+
+    public void recordReadOrder(long orderId, long terms) {
+        unmatchedTerms.put(orderId, terms);
+    }
+
+    /** Checks an order that the client holds as open, after the last page. Returns whether it is still open. */
+    public boolean matchAcknowledgedOrder(long orderId, long terms) {
+        long readTerms = unmatchedTerms.remove(orderId);
+        if (readTerms != OrderTerms.CLOSED && readTerms != terms) {
+            violations.report(
+                    Promise.P2,
+                    "accountId=" + accountId + ": orderId=" + orderId + " was acknowledged as "
+                            + OrderTerms.describe(terms) + " but is " + OrderTerms.describe(readTerms));
+        }
+        return readTerms != OrderTerms.CLOSED;
+    }
+
+    /** Reports each order that was read and not matched. */
+    public void finishAudit() {
+        unmatchedTerms.forEachLong((orderId, terms) -> violations.report(
+                Promise.P2,
+                "accountId=" + accountId + ": orderId=" + orderId + " is open as " + OrderTerms.describe(terms)
+                        + " but was never acknowledged, or was acknowledged as closed"));
+    }
+}
