@@ -11,4 +11,13 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-telemetry</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-config</artifactId><version>${project.version}</version></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <!-- The tests damage hundreds of logs, and each would be reported. -->
+        <configuration><environmentVariables><LUCERNA_LOG_LEVEL>OFF</LUCERNA_LOG_LEVEL></environmentVariables></configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -33,6 +33,8 @@ public final class EpollNetwork implements Network {
             ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount()
                     - RESERVED_DESCRIPTOR_COUNT;
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
+    private static final PortRedirects PORT_REDIRECTS =
+            PortRedirects.parse(System.getProperty(PortRedirects.PROPERTY, ""));
     private static final int MAX_TASKS_PER_POLL = 16;
 
     private record Timer(long deadlineNs, Runnable action) {}
@@ -70,7 +72,7 @@ public final class EpollNetwork implements Network {
     public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
         checkOpen();
         var link = new TlsLink(this, kind, listener, /* isServer= */ false);
-        link.connect(address);
+        link.connect(PORT_REDIRECTS.redirect(address));
         return link;
     }
 

@@ -72,12 +72,19 @@ abstract class Selectable implements EpollIoHandle {
     }
 
     final void setInterest(int events) {
-        if (events != interestEvents) {
-            if (registration == null) {
-                registration = network.register(this);
-            }
-            interestEvents = events;
+        if (events == interestEvents) {
+            return;
+        }
+        interestEvents = events;
+        if (registration == null) {
+            registration = network.register(this);
+        }
+        if (events != 0) {
             registration.submit(EpollIoOps.valueOf(events));
+        } else {
+            // Netty removes a socket without interest from epoll, and cannot add it again under the same registration.
+            registration.cancel();
+            registration = null;
         }
     }
 
@@ -91,10 +98,7 @@ abstract class Selectable implements EpollIoHandle {
 
     /** Removes the socket from the network and leaves it open. */
     final void detachSocket() {
-        if (registration != null) {
-            registration.cancel();
-            registration = null;
-        }
+        setInterest(0);
         if (socket != null) {
             network.removeSelectable(this);
             socket = null;

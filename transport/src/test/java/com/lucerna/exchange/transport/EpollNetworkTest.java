@@ -188,11 +188,14 @@ class EpollNetworkTest {
                 .build();
         try (Socket socket =
                 context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            socket.setSoTimeout(10_000);
             Thread.ofVirtual().start(() -> writeBytewise(socket, new byte[] {2, 0, 0, 0, 5, 6}));
             CompletableFuture<byte[]> reply = readAsync(socket, 5);
             pollUntil(reply::isDone);
             assertThat(reply.get()).containsExactly(1, 0, 0, 0, 9);
             assertThat(server.frames).containsExactly(new byte[] {5, 6});
+            // Closing the JDK's socket waits for the server's side to close.
+            closeNetworks();
         }
     }
 
