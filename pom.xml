@@ -23,6 +23,7 @@
     <module>gateway</module>
     <module>webapi</module>
     <module>launcher</module>
+    <module>console</module>
     <module>reference</module>
     <module>checker</module>
     <module>simulator</module>

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -65,13 +66,22 @@ public final class StatusClient {
                 .map(Map.Entry::getKey);
     }
 
+    /** Returns a server's metrics in the Prometheus text format, or nothing if it does not answer. */
+    public CompletableFuture<Optional<String>> requestMetrics(Node node) {
+        return requestDocument(node, "/metrics", text -> text);
+    }
+
     private CompletableFuture<Optional<JsonNode>> requestStatus(Node node) {
+        return requestDocument(node, "/status", JsonMapper.shared()::readTree);
+    }
+
+    private <T> CompletableFuture<Optional<T>> requestDocument(Node node, String path, Function<String, T> parser) {
         InetSocketAddress address = node.getStatusAddress(deployment);
         try {
-            var uri = new URI("http", null, address.getHostString(), address.getPort(), "/status", null, null);
+            var uri = new URI("http", null, address.getHostString(), address.getPort(), path, null, null);
             return HTTP.sendAsync(
                             HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
-                    .thenApply(response -> Optional.of(JsonMapper.shared().readTree(response.body())))
+                    .thenApply(response -> Optional.of(parser.apply(response.body())))
                     .exceptionally(_ -> Optional.empty());
         } catch (URISyntaxException exception) {
             throw new UserInputException("host=" + address.getHostString() + " is not valid in a URL", exception);
