@@ -150,6 +150,10 @@ public final class ClusterState {
         return plan;
     }
 
+    public int getAbortedCount() {
+        return abortedIds.size();
+    }
+
     List<Long> getAbortedIds() {
         return List.copyOf(abortedIds);
     }

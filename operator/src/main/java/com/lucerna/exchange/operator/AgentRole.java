@@ -1,0 +1,14 @@
+package com.lucerna.exchange.operator;
+
+/** The agents of an {@link OperatorNode}. In production each has a thread. */
+public enum AgentRole {
+    CONSENSUS,
+    ENGINE,
+    FEED,
+    /** Blocks on the snapshot volume. */
+    SNAPSHOT,
+    /** Blocks on the registry. */
+    REGISTRY,
+    /** Faults in the memory that the engine is about to use. Optional. */
+    MEMORY
+}

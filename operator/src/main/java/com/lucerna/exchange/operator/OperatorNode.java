@@ -1,0 +1,124 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.operator.execution.EngineAgent;
+import com.lucerna.exchange.operator.execution.FeedQueries;
+import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.feed.FeedAgent;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.snapshot.RegistryPoller;
+import com.lucerna.exchange.operator.snapshot.SnapshotAgent;
+import com.lucerna.exchange.operator.snapshot.SnapshotContext;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.concurrent.Agent;
+
+/**
+ * Assembles the agents of one operator. It starts no thread and opens no file or socket of its own, so a server and the
+ * simulator run the same logic. Closing every agent frees the engine's memory.
+ */
+public final class OperatorNode {
+    /** Checks the administrator's signatures for the engine. */
+    public static final SignatureVerifier SIGNATURE_VERIFIER =
+            (publicKey, message, signature) -> new VerifyingKey(publicKey).verifySignature(message, signature);
+
+    private final Map<AgentRole, Agent> agents = new EnumMap<>(AgentRole.class);
+    private final ConsensusAgent consensus;
+    private final OperatorReporter reporter;
+
+    /** Creates the agents, and listens on the peer, order, feed and snapshot ports. */
+    public OperatorNode(OperatorSpec spec, OperatorEnvironment environment) {
+        var pipeline = new Pipeline(spec.settings().pipelineSlotCount());
+        var feedQueries = new FeedQueries(spec.settings().pipelineSlotCount() / 4);
+        var isLogSpaceLow = new AtomicBoolean();
+        var snapshots = createSnapshotAgent(spec, environment, isLogSpaceLow);
+        var registry = new RegistryPoller(
+                environment.registry(), environment.nanoClock(), environment.getWaker(AgentRole.CONSENSUS));
+        var engine = new EngineAgent(
+                pipeline,
+                feedQueries,
+                environment.nanoClock(),
+                environment.getWaker(AgentRole.CONSENSUS),
+                environment.metrics());
+        consensus = new ConsensusAgent(spec, environment, pipeline, snapshots, registry, isLogSpaceLow);
+        var feed = new FeedAgent(
+                spec,
+                environment.networkFactory().apply(AgentRole.FEED),
+                environment.nanoClock(),
+                pipeline,
+                feedQueries,
+                consensus::getFeedStatus,
+                environment.getWaker(AgentRole.ENGINE),
+                environment.metrics());
+        reporter = new OperatorReporter(spec, environment, consensus, engine, feed);
+        consensus.startListening(reporter::updateReport);
+        feed.startListening();
+        agents.put(AgentRole.CONSENSUS, consensus);
+        agents.put(AgentRole.ENGINE, engine);
+        agents.put(AgentRole.FEED, feed);
+        agents.put(AgentRole.SNAPSHOT, snapshots);
+        agents.put(AgentRole.REGISTRY, registry);
+        agents.put(AgentRole.MEMORY, new MemoryAgent(engine));
+    }
+
+    private static SnapshotAgent createSnapshotAgent(
+            OperatorSpec spec, OperatorEnvironment environment, AtomicBoolean isLogSpaceLow) {
+        return new SnapshotAgent(new SnapshotContext(
+                spec.exchange().exchangeId(),
+                DeploymentIdentities.describeCluster(spec.cluster()),
+                spec.sourceCluster() == null ? null : DeploymentIdentities.describeCluster(spec.sourceCluster()),
+                spec.operatorId(),
+                environment.signingKey(),
+                environment.networkFactory().apply(AgentRole.SNAPSHOT),
+                environment.snapshotVolume(),
+                environment.nanoClock(),
+                environment.registry(),
+                environment.registryExecutor(),
+                rulesVersion -> Engines.startRestore(SIGNATURE_VERIFIER, rulesVersion),
+                isLogSpaceLow::get,
+                environment.getWaker(AgentRole.SNAPSHOT),
+                environment.metrics(),
+                environment.snapshotSettings()));
+    }
+
+    public Map<AgentRole, Agent> getAgents() {
+        return Collections.unmodifiableMap(agents);
+    }
+
+    /** Returns a report that is at most about 100 ms old. Any thread may call it. */
+    public OperatorReport getReport() {
+        return reporter.getReport();
+    }
+
+    /** Returns an exact report. Only the consensus agent's thread may call it. */
+    public OperatorReport createReport() {
+        return reporter.createReport();
+    }
+
+    /** Acts as the administrator's {@code AbortRequest} does. Only the consensus agent's thread may call it. */
+    public void requestAbort(long announcementId) {
+        consensus.coordinator.requestAbort(announcementId);
+    }
+
+    /** Hands leadership to another operator before a planned stop. Any thread may call it. */
+    public void giveUpLeadership() {
+        consensus.giveUpLeadership();
+    }
+
+    private record MemoryAgent(EngineAgent engine) implements Agent {
+        @Override
+        public int doWork() {
+            return engine.maintainMemory();
+        }
+
+        @Override
+        public String roleName() {
+            return "engine-memory";
+        }
+    }
+}

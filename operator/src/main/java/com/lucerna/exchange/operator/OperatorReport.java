@@ -1,0 +1,121 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.RecoveryState;
+import com.lucerna.exchange.operator.service.SnapshotStatus;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import java.util.List;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The status of one operator, which {@code /status} serves as JSON.
+ *
+ * @param role as gateways see it
+ * @param isActiveCluster whether this operator's cluster is the one that takes orders
+ * @param epoch the epoch in progress
+ * @param alarms conditions that need attention, as sentences
+ */
+public record OperatorReport(
+        int formatVersion,
+        int generation,
+        int operatorId,
+        OperatorRole role,
+        boolean isActiveCluster,
+        long term,
+        long epoch,
+        long verifiedPosition,
+        Admission admission,
+        int connectedShardCount,
+        long clockOffsetMs,
+        Log log,
+        Execution execution,
+        SnapshotStatus snapshots,
+        Handoff handoff,
+        List<String> alarms) {
+    public static final int FORMAT_VERSION = 1;
+
+    // One release reads the reports of the next during an upgrade.
+    private static final class Json {
+        static final JsonMapper MAPPER = JsonMapper.builder()
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .build();
+    }
+
+    /**
+     * Raft's state, in log indexes.
+     *
+     * @param leaderId -1 if none is known
+     * @param recovery the operator votes only when {@code RECOVERED}
+     */
+    public record Log(
+            int leaderId,
+            RecoveryState recovery,
+            long electionCount,
+            long baseIndex,
+            long lastIndex,
+            long durableIndex,
+            long commitIndex,
+            long executedIndex,
+            long verifiedIndex,
+            long freeBytes) {}
+
+    /**
+     * The replicated state.
+     *
+     * @param isLoaded false while a snapshot is being restored
+     * @param requestCount client requests executed by this process, live or replayed
+     * @param divergenceCount how often this operator abandoned its state over an output hash or a state digest
+     * @param disagreeingOperatorIds on the leader, the operators whose output hash differs from its own
+     */
+    public record Execution(
+            boolean isLoaded,
+            int rulesVersion,
+            long position,
+            long timeMs,
+            long requestCount,
+            long requestsPerSecond,
+            long stateBytes,
+            long restingOrderCount,
+            long checkpointStallMaxNs,
+            long lastEpochEndTimeMs,
+            int divergenceCount,
+            List<Integer> disagreeingOperatorIds) {}
+
+    /**
+     * The most recently announced handoff, as this operator's log has it.
+     *
+     * @param abortedCount the aborted handoffs since the genesis
+     * @param pauseUs on the leader that logged them, the time from SEAL to COMMIT
+     * @param abortReason on the leader that logged it, the reason for the last ABORT
+     * @param importLagMs in a new cluster, how far it is behind the old one; otherwise -1
+     * @param hasReproducedDigest in a new cluster, whether this operator has computed a digest that the old one signed
+     * @param canShutDown in a retired cluster, whether its successor and the registry have all that they need
+     */
+    public record Handoff(
+            HandoffPhase phase,
+            long announcementId,
+            int generation,
+            long handoffEpoch,
+            int abortedCount,
+            long pauseUs,
+            String abortReason,
+            long importLagMs,
+            boolean hasReproducedDigest,
+            boolean canShutDown) {}
+
+    public static OperatorReport fromJson(String json) {
+        return Json.MAPPER.readValue(json, OperatorReport.class);
+    }
+
+    public String toJson() {
+        return Json.MAPPER.writeValueAsString(this);
+    }
+
+    /** Returns whether this operator votes and has a state. */
+    public boolean hasRecovered() {
+        return log.recovery() == RecoveryState.RECOVERED && execution.isLoaded();
+    }
+}

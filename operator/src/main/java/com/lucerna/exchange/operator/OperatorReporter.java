@@ -1,0 +1,253 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.execution.EngineAgent;
+import com.lucerna.exchange.operator.feed.FeedAgent;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.telemetry.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.NanoClock;
+
+/** Builds the {@link OperatorReport} on the consensus agent's thread, and publishes it to others and as metrics. */
+final class OperatorReporter {
+    private static final long RATE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_CLOCK_OFFSET_MS = 250;
+
+    private final OperatorSpec spec;
+    private final RaftLog log;
+    private final NanoClock clock;
+    private final ConsensusAgent consensus;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final EngineAgent engine;
+    private final FeedAgent feed;
+    private volatile OperatorReport report;
+    private long rateStartNs;
+    private long rateStartCount;
+    private long requestsPerSecond;
+
+    OperatorReporter(
+            OperatorSpec spec,
+            OperatorEnvironment environment,
+            ConsensusAgent consensus,
+            EngineAgent engine,
+            FeedAgent feed) {
+        this.spec = spec;
+        this.log = environment.log();
+        this.clock = environment.nanoClock();
+        this.consensus = consensus;
+        this.raft = consensus.raft;
+        this.replica = consensus.replica;
+        this.engine = engine;
+        this.feed = feed;
+        rateStartNs = clock.nanoTime();
+        report = createReport();
+        registerGauges(environment.metrics());
+    }
+
+    OperatorReport getReport() {
+        return report;
+    }
+
+    void updateReport() {
+        long elapsedNs = clock.nanoTime() - rateStartNs;
+        if (elapsedNs >= RATE_INTERVAL_NS) {
+            long newCount = feed.getExecutedRequestCount() - rateStartCount;
+            requestsPerSecond = newCount * 1000 / TimeUnit.NANOSECONDS.toMillis(elapsedNs);
+            rateStartNs += elapsedNs;
+            rateStartCount += newCount;
+        }
+        report = createReport();
+    }
+
+    OperatorReport createReport() {
+        return new OperatorReport(
+                OperatorReport.FORMAT_VERSION,
+                spec.getGeneration(),
+                spec.operatorId(),
+                consensus.getOrderStatus().role(),
+                replica.isActivated() && !replica.isRetired(),
+                raft.getTerm(),
+                replica.getCommittedState().getEpoch(),
+                replica.getVerifiedPosition(),
+                consensus.getOrderStatus().admission(),
+                consensus.orderPort.getConnectedShardCount(),
+                consensus.logClock.getClockOffsetMs(),
+                describeLog(),
+                describeExecution(),
+                consensus.snapshots.getStatus(),
+                describeHandoff(),
+                listAlarms());
+    }
+
+    private OperatorReport.Log describeLog() {
+        return new OperatorReport.Log(
+                raft.getLeaderId(),
+                raft.getRecoveryState(),
+                consensus.getElectionCount(),
+                log.getBaseIndex(),
+                log.getLastIndex(),
+                log.getDurableIndex(),
+                raft.getCommitIndex(),
+                replica.getHashedIndex(),
+                replica.getVerifiedIndex(),
+                consensus.logSpace.getFreeBytes());
+    }
+
+    private OperatorReport.Execution describeExecution() {
+        return new OperatorReport.Execution(
+                replica.isLoaded(),
+                replica.getCommittedState().getRulesVersion(),
+                replica.getOutlook().getPosition(),
+                replica.getOutlook().getTimeMs(),
+                feed.getExecutedRequestCount(),
+                requestsPerSecond,
+                engine.getStateBytes(),
+                engine.getRestingOrderCount(),
+                engine.getMaxCheckpointStallNs(),
+                replica.getLastEpochEndTimeMs(),
+                consensus.restorer.getDivergenceCount(),
+                consensus.verifier.listDisagreeingOperators());
+    }
+
+    private OperatorReport.Handoff describeHandoff() {
+        ClusterState state = replica.getCommittedState();
+        long handoffEpoch = state.getPlan().handoffEpoch();
+        long registeredEpoch = consensus.snapshots.getStatus().registeredEpoch();
+        boolean isSuccessorActive = consensus.candidates.getActiveSuccessor() >= state.getGeneration();
+        boolean isImporting = consensus.importer != null && !replica.isActivated();
+        return new OperatorReport.Handoff(
+                state.getPhase(),
+                state.getPlan().announcementId(),
+                state.getPlan().generation(),
+                handoffEpoch,
+                state.getAbortedCount(),
+                consensus.coordinator.getLastPauseUs(),
+                consensus.coordinator.getLastAbortReason(),
+                isImporting && consensus.importer != null ? consensus.importer.getLagMs() : -1,
+                consensus.importer != null && consensus.importer.hasReproducedDigest(),
+                replica.isRetired() && registeredEpoch >= (isSuccessorActive ? handoffEpoch - 1 : handoffEpoch));
+    }
+
+    private List<String> listAlarms() {
+        List<String> alarms = new ArrayList<>();
+        if (consensus.isRecoveryUnconfirmed()) {
+            alarms.add("Recovery ended without every peer or gateway; a rollback of this disk could be undetected.");
+        }
+        if (consensus.restorer.getDivergenceCount() > 0) {
+            alarms.add("This operator diverged: " + consensus.restorer.getLastDivergence());
+        }
+        for (int peerId : consensus.verifier.listDisagreeingOperators()) {
+            alarms.add("Operator id=" + peerId + " reports another output hash.");
+        }
+        if (consensus.logSpace.isClosedToPins()) {
+            alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " until a checkpoint is signed.");
+        }
+        if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
+            alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
+        }
+        if (raft.getRole() == RaftRole.LEADER && !replica.isRetired()) {
+            addLeaderAlarms(alarms);
+        }
+        return alarms;
+    }
+
+    private void addLeaderAlarms(List<String> alarms) {
+        long voterCount = 1
+                + IntStream.range(0, spec.getOperatorCount())
+                        .filter(peerId -> consensus.peers.isConnected(peerId) && raft.isVoter(peerId))
+                        .count();
+        if (voterCount <= spec.getMajorityCount()) {
+            alarms.add("One more failure loses the majority: voterCount=" + voterCount);
+        }
+        long registeredEpoch = consensus.snapshots.getStatus().registeredEpoch();
+        if (replica.isActivated() && replica.getCommittedState().getEpoch() > registeredEpoch + 3) {
+            alarms.add("No checkpoint was registered after epoch=" + registeredEpoch);
+        }
+    }
+
+    private void registerGauges(Metrics metrics) {
+        record Gauge(String name, String help, ToLongFunction<OperatorReport> value) {}
+        List.of(
+                        new Gauge("is_leader", "1 while taking orders", r -> r.role() == OperatorRole.LEADER ? 1 : 0),
+                        new Gauge("is_recovered", "1 while voting with a state", r -> r.hasRecovered() ? 1 : 0),
+                        new Gauge(
+                                "alarms",
+                                "Alarms listed in /status",
+                                r -> r.alarms().size()),
+                        new Gauge(
+                                "admission",
+                                "0 all, 1 risk-reducing only, 2 none",
+                                r -> r.admission().value()),
+                        new Gauge("clock_offset_ms", "Wall clock less the cluster's", OperatorReport::clockOffsetMs),
+                        new Gauge("term", "Raft term", OperatorReport::term),
+                        new Gauge(
+                                "elections",
+                                "Leaders seen by this process",
+                                r -> r.log().electionCount()),
+                        new Gauge(
+                                "log_last_index",
+                                "Last appended index",
+                                r -> r.log().lastIndex()),
+                        new Gauge(
+                                "log_durable_index",
+                                "Last index on this disk",
+                                r -> r.log().durableIndex()),
+                        new Gauge(
+                                "log_commit_index",
+                                "Last index on a majority",
+                                r -> r.log().commitIndex()),
+                        new Gauge(
+                                "log_executed_index",
+                                "Last executed index",
+                                r -> r.log().executedIndex()),
+                        new Gauge(
+                                "log_verified_index",
+                                "Last verified index",
+                                r -> r.log().verifiedIndex()),
+                        new Gauge(
+                                "log_budget_free_bytes",
+                                "Unused log budget",
+                                r -> r.log().freeBytes()),
+                        new Gauge(
+                                "input_position",
+                                "Executed input position",
+                                r -> r.execution().position()),
+                        new Gauge(
+                                "log_time_ms",
+                                "Executed log time",
+                                r -> r.execution().timeMs()),
+                        new Gauge("epoch", "Epoch in progress", OperatorReport::epoch),
+                        new Gauge(
+                                "rules_version",
+                                "Rules in force",
+                                r -> r.execution().rulesVersion()),
+                        new Gauge(
+                                "divergences",
+                                "States abandoned as wrong",
+                                r -> r.execution().divergenceCount()),
+                        new Gauge(
+                                "handoff_pending",
+                                "1 until the outcome",
+                                r -> r.handoff().phase().isPending() ? 1 : 0),
+                        new Gauge(
+                                "handoffs_aborted",
+                                "Aborted handoffs",
+                                r -> r.handoff().abortedCount()),
+                        new Gauge(
+                                "import_lag_ms",
+                                "Lag of a new cluster, or -1",
+                                r -> r.handoff().importLagMs()))
+                .forEach(gauge -> metrics.registerGauge(
+                        gauge.name(), gauge.help(), () -> gauge.value().applyAsLong(report)));
+    }
+}

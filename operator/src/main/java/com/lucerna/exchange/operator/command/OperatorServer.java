@@ -1,0 +1,122 @@
+package com.lucerna.exchange.operator.command;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.AgentRole;
+import com.lucerna.exchange.operator.OperatorEnvironment;
+import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.snapshot.SnapshotSettings;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.storage.LogSettings;
+import com.lucerna.exchange.storage.SegmentedLog;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.TlsCredentials;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import org.agrona.concurrent.SystemEpochClock;
+import org.agrona.concurrent.SystemNanoClock;
+
+/** Runs an {@link OperatorNode} on threads, sockets and disks. It has no orderly stop: every start is a recovery. */
+final class OperatorServer {
+    private static final long TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REGISTRY_LOOP_BLOCK_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final OperatorSpec spec;
+    private final Metrics metrics = new Metrics();
+    private final Map<AgentRole, AgentLoop> loops = new EnumMap<>(AgentRole.class);
+    private final AgentLoop writerLoop = new AgentLoop("log-writer");
+    private final AgentLoop backgroundLoop = new AgentLoop("log-background");
+    private final SegmentedLog log;
+    private final OperatorNode node;
+
+    /** Opens the log and the ports. */
+    OperatorServer(Deployment deployment, int generation, int operatorId, UnaryOperator<Engine> engineDecorator) {
+        ClusterConfig cluster = deployment.loadCluster(generation);
+        spec = new OperatorSpec(
+                deployment.exchange(),
+                cluster,
+                cluster.sourceGeneration() == 0 ? null : deployment.loadCluster(cluster.sourceGeneration()),
+                operatorId,
+                deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT));
+        String name = Deployment.getOperatorName(generation, operatorId);
+        LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
+        TlsCredentials credentials = TlsCredentials.load(deployment, name);
+        log = SegmentedLog.open(
+                new DirectVolume(deployment.getDataDirectory(name)),
+                logSettings,
+                metrics,
+                writerLoop::wake,
+                backgroundLoop::wake,
+                getLoop(AgentRole.CONSENSUS)::wake);
+        getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
+        node = new OperatorNode(
+                spec,
+                new OperatorEnvironment(
+                        role -> getLoop(role).createNetwork(credentials),
+                        role -> getLoop(role)::wake,
+                        log,
+                        log::getFreeBytes,
+                        logSettings.maxBytes(),
+                        new DirectVolume(deployment.getSnapshotDirectory(name)),
+                        deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
+                        DeploymentIdentities.loadSigningKey(deployment, name),
+                        HttpRegistry.createClient(deployment),
+                        Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                                .name("registry-calls")
+                                .daemon()
+                                .factory()),
+                        SystemNanoClock.INSTANCE,
+                        SystemEpochClock.INSTANCE,
+                        new SplittableRandom(new SecureRandom().nextLong()),
+                        engineDecorator,
+                        metrics));
+    }
+
+    private AgentLoop getLoop(AgentRole role) {
+        return loops.computeIfAbsent(role, _ -> new AgentLoop(role.name().toLowerCase(Locale.ROOT)));
+    }
+
+    /** Starts the agents and the status port, and returns the latter. */
+    TelemetryServer startAgents() {
+        var telemetry = new TelemetryServer(
+                new InetSocketAddress(
+                        spec.getOwnConfig().host(), spec.getOwnConfig().statusPort()),
+                metrics,
+                () -> node.getReport().hasRecovered(),
+                () -> node.getReport().toJson());
+        writerLoop.start(log.getWriterAgent());
+        backgroundLoop.start(log.getBackgroundAgent());
+        node.getAgents().forEach((role, agent) -> getLoop(role).start(agent));
+        return telemetry;
+    }
+
+    /** Waits briefly until another operator leads, so that a planned stop costs no election. */
+    void transferLeadership() {
+        node.giveUpLeadership();
+        long startNs = System.nanoTime();
+        while (isLeading(node.getReport()) && System.nanoTime() - startNs < TRANSFER_TIMEOUT_NS) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
+    }
+
+    private static boolean isLeading(OperatorReport report) {
+        return report.role() == OperatorRole.LEADER || report.log().leaderId() == report.operatorId();
+    }
+}

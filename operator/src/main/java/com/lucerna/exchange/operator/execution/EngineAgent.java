@@ -1,0 +1,174 @@
+package com.lucerna.exchange.operator.execution;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.telemetry.Counter;
+import com.lucerna.exchange.telemetry.Gauge;
+import com.lucerna.exchange.telemetry.Histogram;
+import com.lucerna.exchange.telemetry.Metrics;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/** The matching thread: executes the pipeline's slots, and between them the feed agent's queries. */
+public final class EngineAgent implements Agent {
+    private static final int MAX_SLOTS_PER_FEED_QUERY = 16;
+    private static final long GAUGE_INTERVAL_NS = 50_000_000;
+
+    private final Pipeline pipeline;
+    private final FeedQueries feedQueries;
+    private final NanoClock clock;
+    private final Runnable wakeConsensus;
+    private final LogEntry entry = new LogEntry();
+    private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
+    private final Histogram executionNs;
+    private final Histogram checkpointStallNs;
+    private final Counter skippedSnapshots;
+    private final Gauge stateBytes;
+    private final Gauge restingOrders;
+    private @Nullable StateMachine machine;
+    private volatile @Nullable Engine sharedEngine;
+    private long nextGaugeUpdateNs;
+    private boolean areGaugesStale;
+
+    public EngineAgent(
+            Pipeline pipeline, FeedQueries feedQueries, NanoClock clock, Runnable wakeConsensus, Metrics metrics) {
+        this.pipeline = pipeline;
+        this.feedQueries = feedQueries;
+        this.clock = clock;
+        this.wakeConsensus = wakeConsensus;
+        executionNs = metrics.createHistogram("entry_execution_ns", "Time that the engine takes for one log entry");
+        checkpointStallNs = metrics.createHistogram("checkpoint_stall_ns", "Time that matching stops for a snapshot");
+        skippedSnapshots = metrics.createCounter("skipped_snapshots", "Epochs that ended during the last snapshot");
+        stateBytes = metrics.createGauge("state_bytes", "Size of the engine's live records and indexes");
+        restingOrders = metrics.createGauge("resting_orders", "Orders that rest in all books");
+        nextGaugeUpdateNs = clock.nanoTime();
+    }
+
+    @Override
+    public int doWork() {
+        int workCount = 0;
+        for (Slot slot; workCount < MAX_SLOTS_PER_FEED_QUERY && (slot = pipeline.peekUnexecuted()) != null; ) {
+            executeSlot(slot);
+            pipeline.markExecuted();
+            wakeConsensus.run();
+            workCount++;
+        }
+        areGaugesStale |= workCount > 0;
+        if (areGaugesStale) {
+            updateGaugesIfDue();
+        }
+        return workCount + answerFeedQuery();
+    }
+
+    /** Prepares memory for the matching thread. Another thread calls it; see {@link Engine#maintainMemory()}. */
+    public int maintainMemory() {
+        Engine engine = sharedEngine;
+        return engine == null ? 0 : engine.maintainMemory();
+    }
+
+    public long getStateBytes() {
+        return stateBytes.getValue();
+    }
+
+    public long getRestingOrderCount() {
+        return restingOrders.getValue();
+    }
+
+    public long getMaxCheckpointStallNs() {
+        return checkpointStallNs.getMaximum();
+    }
+
+    private void executeSlot(Slot slot) {
+        slot.hasEffect = false;
+        if (slot.kind == Slot.Kind.LOAD) {
+            replaceMachine(slot.machine);
+            slot.machine = null;
+        }
+        StateMachine current = machine;
+        if (current == null) {
+            return;
+        }
+        if (slot.kind == Slot.Kind.ENTRY) {
+            applyEntry(current, slot);
+        } else if (slot.kind == Slot.Kind.QUERY) {
+            slot.putInput(reply, 0, runQuery(current, slot.accountId, slot.getInput(), slot.inputLength));
+        }
+        Engine engine = current.getEngine();
+        slot.position = current.getState().getPosition();
+        slot.timeMs = current.getState().getTimeMs();
+        slot.hasPendingWork = engine.hasPendingWork();
+        slot.nextDeadlineMs = engine.getNextDeadlineMs();
+        slot.depositCursor = engine.getDepositCursor();
+        slot.epochSchedule = engine.getEpochSchedule();
+    }
+
+    private void applyEntry(StateMachine current, Slot slot) {
+        long startNs = clock.nanoTime();
+        slot.hasEffect = current.applyEntry(entry.wrap(slot.getInput(), 0, slot.inputLength), slot.getOutput());
+        if (!slot.hasEffect || !entry.getKind().isEpochEnd()) {
+            executionNs.recordValue(clock.nanoTime() - startNs);
+        } else if (current.getEngine().isFrozen()) {
+            // Waiting would stall matching. The registry tolerates an epoch without a checkpoint.
+            skippedSnapshots.increment();
+        } else {
+            slot.frozenEngine = current.getEngine().freeze();
+            slot.frozenCluster = current.getState().copy();
+            checkpointStallNs.recordValue(clock.nanoTime() - startNs);
+        }
+    }
+
+    private int answerFeedQuery() {
+        FeedQueries.Query query = feedQueries.pollUnanswered();
+        if (query == null) {
+            return 0;
+        }
+        StateMachine current = machine;
+        query.length = current == null ? 0 : runQuery(current, query.accountId, query.bytes, query.length);
+        query.bytes.putBytes(0, reply, 0, query.length);
+        query.position = current == null ? 0 : current.getState().getPosition();
+        query.executedSlotCount = pipeline.getExecutedCount();
+        feedQueries.returnAnswered(query);
+        return 1;
+    }
+
+    private int runQuery(StateMachine current, int accountId, DirectBuffer query, int length) {
+        return current.getEngine().query(accountId, query, 0, length, reply, 0);
+    }
+
+    private void updateGaugesIfDue() {
+        long nowNs = clock.nanoTime();
+        if (machine != null && nowNs - nextGaugeUpdateNs >= 0) {
+            nextGaugeUpdateNs = nowNs + GAUGE_INTERVAL_NS;
+            areGaugesStale = false;
+            stateBytes.setValue(machine.getEngine().getStateBytes());
+            restingOrders.setValue(machine.getEngine().getRestingOrderCount());
+        }
+    }
+
+    private void replaceMachine(@Nullable StateMachine replacement) {
+        sharedEngine = replacement == null ? null : replacement.getEngine();
+        if (machine != null) {
+            machine.close();
+        }
+        machine = replacement;
+    }
+
+    @Override
+    public void onClose() {
+        for (Slot slot; (slot = pipeline.peekUnexecuted()) != null; pipeline.markExecuted()) {
+            if (slot.kind == Slot.Kind.LOAD) {
+                replaceMachine(slot.machine);
+            }
+        }
+        replaceMachine(null);
+    }
+
+    @Override
+    public String roleName() {
+        return "engine";
+    }
+}

@@ -1,0 +1,162 @@
+package com.lucerna.exchange.operator.execution;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring of slots that pass five stages in order, without being copied: submitted (consensus agent), executed (engine
+ * agent), hashed and released (consensus agent), and published (feed agent). Each stage has a {@code peek} method, which
+ * returns its next slot if the previous stage is done with it, and a {@code mark} method, which passes that slot on.
+ */
+public final class Pipeline {
+    private static final int INITIAL_BUFFER_BYTES = 1024;
+    private static final int MAX_POOLED_COUNT = 256;
+    /** Pooled buffers are limited to this size divided by the number of slots in use. */
+    private static final long MAX_POOLED_BYTES = 128L << 20;
+    /** Outputs are several times larger than inputs, and their size is unknown until they are executed. */
+    private static final long MAX_UNHASHED_INPUT_BYTES = 2 << 20;
+
+    private static final long MAX_UNRELEASED_OUTPUT_BYTES = 128L << 20;
+
+    private final Slot[] slots;
+    private final int indexMask;
+    private final Cursor submitted = new Cursor();
+    private final Cursor executed = new Cursor();
+    private final Cursor released = new Cursor();
+    private final Cursor published = new Cursor();
+
+    // The consensus agent's own state, in a separate object so that its writes do not evict the fields above.
+    private final Accounting accounting = new Accounting();
+
+    private static final class Accounting {
+        final ArrayDeque<Slot.Buffers> pool = new ArrayDeque<>();
+        final Slot.Buffers placeholder = Slot.Buffers.create(0);
+        long hashedCount;
+        long reclaimedCount;
+        long unhashedInputBytes;
+        long unreleasedOutputBytes;
+    }
+
+    /** Creates a ring; {@code slotCount} is a power of two. */
+    public Pipeline(int slotCount) {
+        slots = new Slot[slotCount];
+        indexMask = slotCount - 1;
+        for (int i = 0; i < slotCount; i++) {
+            slots[i] = new Slot(accounting.placeholder);
+        }
+    }
+
+    public boolean canSubmit() {
+        reclaimSlots();
+        long submittedCount = submitted.getValue();
+        return submittedCount - accounting.reclaimedCount < slots.length
+                && submittedCount - accounting.hashedCount < slots.length / 8
+                && accounting.unhashedInputBytes < MAX_UNHASHED_INPUT_BYTES
+                && accounting.unreleasedOutputBytes < 2 * MAX_UNRELEASED_OUTPUT_BYTES;
+    }
+
+    /** Returns an empty slot to fill in and {@link #markSubmitted}. Requires {@link #canSubmit()}. */
+    public Slot claimSlot(Slot.Kind kind, long index, long term) {
+        Slot slot = getSlot(submitted.getValue());
+        Slot.Buffers pooled = accounting.pool.pollLast();
+        slot.buffers = pooled == null ? Slot.Buffers.create(INITIAL_BUFFER_BYTES) : pooled;
+        slot.getOutput().clear();
+        slot.kind = kind;
+        slot.index = index;
+        slot.term = term;
+        slot.inputLength = 0;
+        return slot;
+    }
+
+    public void markSubmitted(Slot slot) {
+        if (slot.kind == Slot.Kind.ENTRY) {
+            accounting.unhashedInputBytes += slot.inputLength;
+        }
+        submitted.increment();
+    }
+
+    public @Nullable Slot peekUnexecuted() {
+        return peekSlot(executed.getValue(), submitted.getValue());
+    }
+
+    public void markExecuted() {
+        executed.increment();
+    }
+
+    public @Nullable Slot peekUnhashed() {
+        return peekSlot(accounting.hashedCount, executed.getValue());
+    }
+
+    public void markHashed(Slot slot) {
+        if (slot.kind == Slot.Kind.ENTRY) {
+            accounting.unhashedInputBytes -= slot.inputLength;
+        }
+        accounting.unreleasedOutputBytes += slot.getOutput().getLength();
+        accounting.hashedCount++;
+    }
+
+    public @Nullable Slot peekUnreleased() {
+        return peekSlot(released.getValue(), accounting.hashedCount);
+    }
+
+    /** Returns whether so much awaits verification that execution would stop unless the oldest slot is discarded. */
+    public boolean isUnreleasedBacklogFull() {
+        return accounting.hashedCount - released.getValue() > slots.length / 4 * 3L
+                || accounting.unreleasedOutputBytes > MAX_UNRELEASED_OUTPUT_BYTES;
+    }
+
+    public void markReleased(Slot slot) {
+        accounting.unreleasedOutputBytes -= slot.getOutput().getLength();
+        slot.queryLink = null;
+        released.increment();
+    }
+
+    public @Nullable Slot peekUnpublished() {
+        return peekSlot(published.getValue(), released.getValue());
+    }
+
+    public void markPublished() {
+        published.increment();
+    }
+
+    public long getSubmittedCount() {
+        return submitted.getValue();
+    }
+
+    public long getExecutedCount() {
+        return executed.getValue();
+    }
+
+    public long getHashedCount() {
+        return accounting.hashedCount;
+    }
+
+    public long getReleasedCount() {
+        return released.getValue();
+    }
+
+    public long getPublishedCount() {
+        return published.getValue();
+    }
+
+    private void reclaimSlots() {
+        long publishedCount = published.getValue();
+        while (accounting.reclaimedCount < publishedCount) {
+            long usedCount = submitted.getValue() - accounting.reclaimedCount;
+            Slot slot = getSlot(accounting.reclaimedCount++);
+            long maxBufferBytes = MAX_POOLED_BYTES / Math.max(usedCount, accounting.pool.size());
+            if (accounting.pool.size() < MAX_POOLED_COUNT && slot.buffers.getCapacityBytes() <= maxBufferBytes) {
+                accounting.pool.addLast(slot.buffers);
+            }
+            slot.buffers = accounting.placeholder;
+        }
+    }
+
+    private @Nullable Slot peekSlot(long sequence, long limit) {
+        return sequence < limit ? getSlot(sequence) : null;
+    }
+
+    private Slot getSlot(long sequence) {
+        return slots[(int) sequence & indexMask];
+    }
+}

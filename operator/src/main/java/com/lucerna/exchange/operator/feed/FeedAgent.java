@@ -1,0 +1,253 @@
+package com.lucerna.exchange.operator.feed;
+
+import com.lucerna.exchange.operator.execution.FeedQueries;
+import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.execution.Slot;
+import com.lucerna.exchange.operator.link.Frame;
+import com.lucerna.exchange.operator.link.FrameListener;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.link.Watermark;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
+import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamSubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeDecoder;
+import com.lucerna.exchange.telemetry.Counter;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * The last stage of the pipeline, and the feed port. It never waits for a gateway: one that does not read first loses
+ * the right to send requests, and then its link.
+ */
+public final class FeedAgent extends FrameListener implements Agent {
+    private static final int MAX_SLOTS_PER_CYCLE = 256;
+
+    private final OperatorSpec spec;
+    private final Network network;
+    private final NanoClock clock;
+    private final Pipeline pipeline;
+    private final FeedQueries queries;
+    private final Supplier<ServingStatus> statusSupplier;
+    private final Runnable wakeEngine;
+    private final StreamRouter router;
+    private final Watermark watermark;
+    private final List<FeedLink> links = new ArrayList<>();
+    private final FrameWriter writer = new FrameWriter();
+    private final OperatorStatusEncoder statusEncoder = new OperatorStatusEncoder();
+    private final StreamSubscribeDecoder subscribeDecoder = new StreamSubscribeDecoder();
+    private final StreamUnsubscribeDecoder unsubscribeDecoder = new StreamUnsubscribeDecoder();
+    private final LinkQueryDecoder queryDecoder = new LinkQueryDecoder();
+    private final LogEntry entry = new LogEntry();
+    private final Counter executedRequests;
+    private ServingStatus status;
+    private long nextStatusNs;
+    private long timeMs;
+    /** The number of published slots up to the last unverified one. */
+    private long unverifiedSlotCount;
+
+    public FeedAgent(
+            OperatorSpec spec,
+            Network network,
+            NanoClock clock,
+            Pipeline pipeline,
+            FeedQueries queries,
+            Supplier<ServingStatus> statusSupplier,
+            Runnable wakeEngine,
+            Metrics metrics) {
+        this.spec = spec;
+        this.network = network;
+        this.clock = clock;
+        this.pipeline = pipeline;
+        this.queries = queries;
+        this.statusSupplier = statusSupplier;
+        this.wakeEngine = wakeEngine;
+        watermark = new Watermark(spec.getGeneration());
+        router = new StreamRouter(spec.settings());
+        executedRequests = metrics.createCounter("executed_requests", "Client requests executed, live or replayed");
+        status = ServingStatus.createInitial(spec.getGeneration());
+        nextStatusNs = clock.nanoTime();
+    }
+
+    public void startListening() {
+        var own = spec.getOwnConfig();
+        network.listen(new InetSocketAddress(own.host(), own.feedPort()), LinkKind.INTERNAL, this);
+    }
+
+    /** Returns the number of client requests executed since the start of the process. Any thread may call it. */
+    public long getExecutedRequestCount() {
+        return executedRequests.getValue();
+    }
+
+    @Override
+    public int doWork() {
+        int workCount = network.poll() + publishSlots() + sendReplies() + sendStatusIfDue();
+        for (int i = 0; i < links.size(); i++) {
+            Link link = links.get(i).getLink();
+            link.flush();
+            long queuedBytes = link.getQueuedBytes();
+            if (queuedBytes > spec.settings().maxLinkQueueBytes() && link.isOpen()) {
+                rejectLink(link, "it does not read its feed: queuedBytes=" + queuedBytes);
+            }
+            link.setReadEnabled(queuedBytes < spec.settings().maxLinkQueueBytes() / 8);
+        }
+        return workCount;
+    }
+
+    private int publishSlots() {
+        int slotCount = 0;
+        for (Slot slot; slotCount < MAX_SLOTS_PER_CYCLE && (slot = pipeline.peekUnpublished()) != null; slotCount++) {
+            publishSlot(slot);
+            pipeline.markPublished();
+        }
+        for (int i = 0; slotCount > 0 && i < links.size(); i++) {
+            if (links.get(i).hasUnsentRecords()) {
+                links.get(i).sendRecords(router.getPosition());
+            }
+        }
+        return slotCount;
+    }
+
+    private void publishSlot(Slot slot) {
+        if (slot.hasEffect) {
+            executedRequests.add(RequestCounter.countRequests(entry.wrap(slot.getInput(), 0, slot.inputLength)));
+        }
+        if (!slot.isVerified) {
+            unverifiedSlotCount = pipeline.getPublishedCount() + 1;
+            closeSubscribedLinks();
+            router.restartAfter(slot.position);
+            return;
+        }
+        watermark.setEntry(slot.verifiedTerm, slot.verifiedIndex);
+        if (slot.hasEffect) {
+            timeMs = slot.timeMs;
+            router.routeOutputs(
+                    slot.position,
+                    slot.getOutput().getBuffer(),
+                    slot.getOutput().getLength());
+        }
+    }
+
+    /** A subscriber would otherwise get an unmarked gap. */
+    private void closeSubscribedLinks() {
+        for (int i = 0; i < links.size(); i++) {
+            FeedLink feedLink = links.get(i);
+            if (feedLink.hasSubscriptions()) {
+                feedLink.unsubscribeAll();
+                feedLink.getLink().close();
+            }
+        }
+    }
+
+    /** Sends each reply once the state that it shows is verified. */
+    private int sendReplies() {
+        int replyCount = 0;
+        for (FeedQueries.Query query;
+                (query = queries.peekAnswered()) != null && query.executedSlotCount <= pipeline.getPublishedCount();
+                replyCount++) {
+            if (query.link != null) {
+                int length = query.executedSlotCount > unverifiedSlotCount ? query.length : 0;
+                writer.sendReply(query.link, query.readId, query.position, watermark, query.bytes, length);
+            }
+            queries.removeAnswered();
+        }
+        return replyCount;
+    }
+
+    private int sendStatusIfDue() {
+        ServingStatus latest = statusSupplier.get();
+        long nowNs = clock.nanoTime();
+        if (latest.equals(status) && nowNs - nextStatusNs < 0) {
+            return 0;
+        }
+        status = latest;
+        nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
+        for (int i = 0; i < links.size(); i++) {
+            links.get(i).sendRecords(router.getPosition());
+            sendStatus(links.get(i).getLink());
+        }
+        return links.size();
+    }
+
+    private void sendStatus(Link link) {
+        writer.send(link, status.encode(writer.begin(statusEncoder), router.getPosition(), timeMs));
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (link.getPeer().role() != PeerIdentity.Role.GATEWAY) {
+            rejectLink(link, "only gateways may use the feed port");
+            return;
+        }
+        var feedLink = new FeedLink(link, watermark);
+        link.setAttachment(feedLink);
+        links.add(feedLink);
+        sendStatus(link);
+    }
+
+    @Override
+    protected void handleFrame(Link link, Frame frame) {
+        if (!(link.getAttachment() instanceof FeedLink feedLink)) {
+            return;
+        }
+        switch (frame.getTemplateId()) {
+            case ShardHelloDecoder.TEMPLATE_ID -> {}
+            case StreamSubscribeDecoder.TEMPLATE_ID -> {
+                var request = frame.decode(subscribeDecoder);
+                router.startStream(
+                        feedLink, request.stream(), request.key(), request.fromSequence(), request.afterPosition());
+            }
+            case StreamUnsubscribeDecoder.TEMPLATE_ID -> {
+                var request = frame.decode(unsubscribeDecoder);
+                router.stopStream(feedLink, request.stream(), request.key());
+            }
+            case LinkQueryDecoder.TEMPLATE_ID -> submitQuery(link, frame);
+            default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    private void submitQuery(Link link, Frame frame) {
+        var request = frame.decode(queryDecoder);
+        int queryLength = frame.getDataLength(Short.BYTES);
+        OperatorRole role = statusSupplier.get().role();
+        FeedQueries.Query query =
+                role == OperatorRole.FOLLOWER || role == OperatorRole.LEADER ? queries.claimQuery() : null;
+        if (query == null) {
+            writer.sendEmptyReply(link, request.readId());
+            return;
+        }
+        query.link = link;
+        query.readId = request.readId();
+        query.accountId = request.accountId();
+        query.length = queryLength;
+        query.bytes.putBytes(0, frame.getBuffer(), frame.getDataOffset(Short.BYTES), queryLength);
+        queries.submitQuery(query);
+        wakeEngine.run();
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.getAttachment() instanceof FeedLink feedLink) {
+            feedLink.unsubscribeAll();
+            links.remove(feedLink);
+        }
+    }
+
+    @Override
+    public String roleName() {
+        return "feed";
+    }
+}

@@ -1,0 +1,66 @@
+package com.lucerna.exchange.operator.feed;
+
+import com.lucerna.exchange.operator.link.DataFrameBuilder;
+import com.lucerna.exchange.operator.link.Watermark;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
+import com.lucerna.exchange.transport.Link;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+
+/** One gateway connection to the feed port, with its subscriptions and the records that await the next frame. */
+final class FeedLink {
+    private final Link link;
+    private final Watermark watermark;
+    private final DataFrameBuilder<StreamRecordsEncoder> records = new DataFrameBuilder<>(new StreamRecordsEncoder());
+    private final Set<Stream> streams = new LinkedHashSet<>();
+
+    FeedLink(Link link, Watermark watermark) {
+        this.watermark = watermark;
+        this.link = link;
+    }
+
+    Link getLink() {
+        return link;
+    }
+
+    void subscribe(Stream stream) {
+        streams.add(stream);
+        stream.addSubscriber(this);
+    }
+
+    void unsubscribe(Stream stream) {
+        streams.remove(stream);
+        stream.removeSubscriber(this);
+    }
+
+    void unsubscribeAll() {
+        streams.forEach(stream -> stream.removeSubscriber(this));
+        streams.clear();
+    }
+
+    boolean hasSubscriptions() {
+        return !streams.isEmpty();
+    }
+
+    void appendRecord(DirectBuffer buffer, int offset, int length) {
+        records.appendBytes(buffer, offset, length);
+        if (records.isFull()) {
+            sendRecords(0);
+        }
+    }
+
+    boolean hasUnsentRecords() {
+        return !records.isEmpty();
+    }
+
+    /** Sends a frame, even an empty one. All records through {@code position} have been appended; 0 claims nothing. */
+    void sendRecords(long position) {
+        records.getEncoder()
+                .position(position)
+                .generation(watermark.getGeneration())
+                .term(watermark.getTerm())
+                .logIndex(watermark.getIndex());
+        records.sendFrame(link);
+    }
+}

@@ -1,0 +1,128 @@
+package com.lucerna.exchange.operator.feed;
+
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.MalformedFrameException;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+
+/** Sorts verified outputs into streams, keeps their recent history, and copies them to subscribers. */
+final class StreamRouter {
+    private final StreamHistory history;
+    private final Int2ObjectHashMap<Stream> marketStreams = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Stream> accountStreams = new Int2ObjectHashMap<>();
+    private final ExpandableArrayBuffer fillRecord = new ExpandableArrayBuffer();
+    private final LongArrayList replayAddresses = new LongArrayList();
+    private final FrameWriter writer = new FrameWriter();
+    private final StreamStartEncoder startEncoder = new StreamStartEncoder();
+    private Stream fillStream = new Stream();
+    private long position;
+
+    StreamRouter(OperatorSettings settings) {
+        history = new StreamHistory(settings.feedHistoryBytes(), settings.maxReplayRecordCount());
+    }
+
+    /** Returns the input position through which outputs have been routed or skipped. */
+    long getPosition() {
+        return position;
+    }
+
+    /** Continues after outputs that were never verified here. The caller has ended all subscriptions. */
+    void restartAfter(long skippedPosition) {
+        position = skippedPosition;
+        history.restartAfter(skippedPosition);
+        marketStreams.clear();
+        accountStreams.clear();
+        fillStream = new Stream();
+    }
+
+    /** Routes the output records of the entry at {@code entryPosition}. */
+    void routeOutputs(long entryPosition, DirectBuffer outputs, int length) {
+        position = entryPosition;
+        for (int offset = 0, recordLength; offset < length; offset += recordLength) {
+            recordLength = OutputRecord.getRecordLength(outputs, offset);
+            int route = OutputRecord.getRoute(outputs, offset);
+            if (route == OutputRecord.ROUTE_GATEWAY) {
+                continue;
+            }
+            var streams = route == OutputRecord.ROUTE_MARKET ? marketStreams : accountStreams;
+            publishRecord(getStream(streams, OutputRecord.getKey(outputs, offset)), outputs, offset, recordLength);
+            if (OutputRecord.getTemplateId(outputs, offset) == FillEventDecoder.TEMPLATE_ID) {
+                fillRecord.putBytes(0, outputs, offset, recordLength);
+                OutputRecord.putHeader(
+                        fillRecord, 0, StreamKind.FILLS.value(), 0, recordLength - OutputRecord.HEADER_BYTES);
+                publishRecord(fillStream, fillRecord, 0, recordLength);
+            }
+        }
+    }
+
+    private void publishRecord(Stream stream, DirectBuffer buffer, int offset, int length) {
+        history.appendRecord(stream, position, buffer, offset, length);
+        stream.lastSequence = OutputRecord.getSequence(buffer, offset);
+        for (FeedLink subscriber : stream.subscribers) {
+            subscriber.appendRecord(buffer, offset, length);
+        }
+    }
+
+    /** Answers a {@code StreamSubscribe} with a {@code StreamStart} and the replay; see link.xml. */
+    void startStream(FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition) {
+        Stream stream = getStream(kind, key);
+        boolean isFills = kind == StreamKind.FILLS;
+        replayAddresses.clear();
+        boolean isComplete = (fromSequence <= 0 && afterPosition <= 0)
+                || history.collectReplay(
+                        stream,
+                        isFills ? 0 : fromSequence,
+                        isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition,
+                        replayAddresses);
+        int replayCount = isComplete ? replayAddresses.size() : 0;
+        long nextSequence = stream.lastAddress == Stream.NO_RECORD ? 0 : stream.lastSequence + 1;
+        long completePosition = position;
+        if (replayCount > 0) {
+            long oldestAddress = replayAddresses.getLong(replayCount - 1);
+            nextSequence = history.getSequence(oldestAddress);
+            completePosition = history.getPosition(oldestAddress) - 1;
+        }
+        writer.begin(startEncoder).stream(kind)
+                .key(key)
+                .nextSequence(isFills ? 0 : nextSequence)
+                .hasGap(FrameWriter.toFlag(!isComplete))
+                .position(completePosition);
+        writer.send(subscriber.getLink(), startEncoder);
+        for (int i = replayCount - 1; i >= 0; i--) {
+            history.copyRecord(replayAddresses.getLong(i), subscriber);
+        }
+        if (subscriber.hasUnsentRecords()) {
+            subscriber.sendRecords(0);
+        }
+        subscriber.subscribe(stream);
+    }
+
+    void stopStream(FeedLink subscriber, StreamKind kind, int key) {
+        Stream stream = getStream(kind, key);
+        subscriber.unsubscribe(stream);
+        // Clients choose the keys, so streams that do not exist must not accumulate.
+        if (stream.lastAddress == Stream.NO_RECORD && stream.subscribers.length == 0 && kind != StreamKind.FILLS) {
+            (kind == StreamKind.MARKET ? marketStreams : accountStreams).remove(key);
+        }
+    }
+
+    private Stream getStream(StreamKind kind, int key) {
+        return switch (kind) {
+            case MARKET -> getStream(marketStreams, key);
+            case ACCOUNT -> getStream(accountStreams, key);
+            case FILLS -> fillStream;
+            default -> throw new MalformedFrameException("unknown stream=" + kind);
+        };
+    }
+
+    private static Stream getStream(Int2ObjectHashMap<Stream> streams, int key) {
+        return streams.computeIfAbsent(key, (int _) -> new Stream());
+    }
+}

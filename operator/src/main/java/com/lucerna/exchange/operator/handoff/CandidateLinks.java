@@ -1,0 +1,168 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.operator.link.Frame;
+import com.lucerna.exchange.operator.link.FrameListener;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.protocol.sbe.CandidateReportDecoder;
+import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
+import com.lucerna.exchange.transport.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/** Blue's side of the links from green's operators: their reports, their pins on the log, and the log export. */
+public final class CandidateLinks extends FrameListener {
+    private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ANNOUNCED_STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final class Candidate {
+        final Link link;
+        final CandidateProgress progress;
+        long lastHeardNs;
+        long lastStatusNs;
+
+        @Nullable
+        LogExport export;
+
+        Candidate(Link link, long nowNs) {
+            this.link = link;
+            progress = new CandidateProgress(link.getPeer().generation());
+            lastHeardNs = nowNs;
+            lastStatusNs = nowNs - STATUS_INTERVAL_NS;
+        }
+
+        void stopExport() {
+            if (export != null) {
+                export.close();
+                export = null;
+            }
+        }
+    }
+
+    private final RaftLog log;
+    private final Replica replica;
+    private final NanoClock clock;
+    private final long timeoutNs;
+    private final List<Candidate> candidates = new ArrayList<>();
+    private final FrameWriter writer = new FrameWriter();
+    private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder();
+    private final CandidateReportDecoder reportDecoder = new CandidateReportDecoder();
+    private final ExportRequestDecoder requestDecoder = new ExportRequestDecoder();
+    private int activeSuccessor;
+
+    public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, NanoClock clock) {
+        this.log = log;
+        this.replica = replica;
+        this.clock = clock;
+        timeoutNs = 3 * TimeUnit.MILLISECONDS.toNanos(spec.getLinkTimeoutMs());
+    }
+
+    /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
+    public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader) {
+        int workCount = 0;
+        for (int i = 0; i < candidates.size(); i++) {
+            Candidate candidate = candidates.get(i);
+            if (candidate.export != null && isRecovered) {
+                workCount += candidate.export.sendEntries(candidate.link);
+            }
+            boolean isUrgent = candidate.progress.isReady && candidate.progress.announcementId != 0;
+            if (nowNs - candidate.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
+                candidate.lastStatusNs = nowNs;
+                writer.begin(statusEncoder)
+                        .verifiedPosition(isRecovered ? replica.getVerifiedPosition() : 0)
+                        .verifiedTimeMs(replica.getVerifiedTimeMs())
+                        .isLeader(FrameWriter.toFlag(isLeader));
+                writer.send(candidate.link, statusEncoder);
+            }
+            candidate.link.flush();
+            if (nowNs - candidate.lastHeardNs > timeoutNs) {
+                candidate.link.close();
+            }
+        }
+        return workCount;
+    }
+
+    /** Returns whether a candidate still needs entries of {@code epoch} or earlier. */
+    public boolean isPinning(long epoch) {
+        for (int i = 0; i < candidates.size(); i++) {
+            CandidateProgress progress = candidates.get(i).progress;
+            if (!progress.isActive && progress.neededEpoch <= epoch) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the most advanced report that declares the announced cluster ready for this very announcement. */
+    @Nullable
+    CandidateProgress findReadyReport(HandoffPlan plan) {
+        CandidateProgress best = null;
+        for (int i = 0; i < candidates.size(); i++) {
+            CandidateProgress progress = candidates.get(i).progress;
+            if (progress.isReady
+                    && progress.generation == plan.generation()
+                    && progress.announcementId == plan.announcementId()
+                    && (best == null || progress.verifiedPosition > best.verifiedPosition)) {
+                best = progress;
+            }
+        }
+        return best;
+    }
+
+    /** Returns the highest generation that has reported a verified COMMIT in its own log, or 0. */
+    public int getActiveSuccessor() {
+        return activeSuccessor;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        var candidate = new Candidate(link, clock.nanoTime());
+        link.setAttachment(candidate);
+        candidates.add(candidate);
+    }
+
+    @Override
+    protected void handleFrame(Link link, Frame frame) {
+        if (!(link.getAttachment() instanceof Candidate candidate)) {
+            return;
+        }
+        candidate.lastHeardNs = clock.nanoTime();
+        switch (frame.getTemplateId()) {
+            case CandidateReportDecoder.TEMPLATE_ID -> {
+                candidate.progress.copyFrom(frame.decode(reportDecoder));
+                if (candidate.progress.isActive) {
+                    activeSuccessor = Math.max(activeSuccessor, candidate.progress.generation);
+                }
+            }
+            case ExportRequestDecoder.TEMPLATE_ID -> updateExport(candidate, frame.decode(requestDecoder));
+            default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    private void updateExport(Candidate candidate, ExportRequestDecoder request) {
+        if (candidate.export == null || candidate.export.getStreamId() != request.streamId()) {
+            candidate.stopExport();
+            if (request.fromPosition() > 0) {
+                candidate.export = new LogExport(request.streamId(), request.fromPosition(), log, replica);
+            }
+        }
+        if (candidate.export != null) {
+            candidate.export.setByteLimit(request.byteLimit());
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.getAttachment() instanceof Candidate candidate) {
+            candidate.stopExport();
+            candidates.remove(candidate);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.protocol.sbe.CandidateReportDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+
+/** The latest report of one operator of a later generation; link.xml describes the fields. */
+final class CandidateProgress {
+    final int generation;
+    final byte[] hash = new byte[OutputChain.HASH_BYTES];
+    long announcementId;
+    long neededEpoch;
+    long verifiedPosition;
+    long verifiedTimeMs;
+    boolean isReady;
+    boolean isActive;
+
+    CandidateProgress(int generation) {
+        this.generation = generation;
+    }
+
+    void copyFrom(CandidateReportDecoder report) {
+        announcementId = report.announcementId();
+        neededEpoch = report.neededEpoch();
+        verifiedPosition = report.verifiedPosition();
+        verifiedTimeMs = report.verifiedTimeMs();
+        isReady = report.isReady() == Flag.YES;
+        isActive = report.isActive() == Flag.YES;
+        report.getHash(hash, 0, hash.length);
+    }
+}

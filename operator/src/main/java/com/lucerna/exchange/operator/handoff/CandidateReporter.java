@@ -1,0 +1,108 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
+import java.util.concurrent.TimeUnit;
+
+/** Decides what a green operator tells blue, and when. */
+public final class CandidateReporter {
+    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ANNOUNCED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final OperatorSpec spec;
+    private final Replica replica;
+    private final LogAppender appender;
+    private final SnapshotService snapshots;
+    private final String membershipDigest;
+    private final byte[] hash = new byte[OutputChain.HASH_BYTES];
+    private long lastReportNs;
+    private long reportedPosition;
+    private boolean isActivationReported;
+
+    public CandidateReporter(
+            OperatorSpec spec, Replica replica, LogAppender appender, SnapshotService snapshots, long nowNs) {
+        this.spec = spec;
+        this.replica = replica;
+        this.appender = appender;
+        this.snapshots = snapshots;
+        membershipDigest = spec.digestMembership();
+        lastReportNs = nowNs - INTERVAL_NS;
+    }
+
+    /** Returns whether this operator's engine has computed, since its last restore, a digest that blue certified. */
+    public boolean hasReproducedDigest() {
+        return replica.isLoaded() && snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch();
+    }
+
+    /**
+     * Stops this operator if a cluster with other keys has taken over under its generation number, which it would
+     * otherwise take for its own activation.
+     */
+    void checkActivation() {
+        ClusterState state = replica.getCommittedState();
+        if (state.getPhase() == HandoffPhase.COMMITTED
+                && state.getGeneration() == spec.getGeneration()
+                && !isOwnPlan(state.getPlan())) {
+            throw new IllegalStateException(
+                    "another cluster has taken over as generation=" + spec.getGeneration() + ": " + state.getPlan());
+        }
+    }
+
+    /** Returns whether a handoff to this cluster is pending and this operator's report can decide it. */
+    boolean isDeciding() {
+        return getOwnAnnouncementId() != 0 && isReady();
+    }
+
+    boolean isReportDue(long nowNs) {
+        if (!isDeciding()) {
+            return nowNs - lastReportNs >= INTERVAL_NS || replica.isActivated() != isActivationReported;
+        }
+        boolean isSealVerified =
+                replica.getCommittedState().getPhase() == HandoffPhase.SEALED && replica.isPhaseVerified();
+        return nowNs - lastReportNs >= ANNOUNCED_INTERVAL_NS
+                || (isSealVerified && reportedPosition != replica.getVerifiedPosition());
+    }
+
+    void encodeReport(CandidateReportEncoder report, long nowNs) {
+        lastReportNs = nowNs;
+        reportedPosition = replica.getVerifiedPosition();
+        isActivationReported = replica.isActivated();
+        if (isReady()) {
+            replica.getHistory().copyHash(replica.getVerifiedIndex(), hash);
+        }
+        report.announcementId(getOwnAnnouncementId())
+                .neededEpoch(replica.isLoaded() ? replica.getCommittedState().getEpoch() : 0)
+                .verifiedPosition(reportedPosition)
+                .verifiedTimeMs(replica.getVerifiedTimeMs())
+                .isReady(FrameWriter.toFlag(isReady()))
+                .isActive(FrameWriter.toFlag(isActivationReported))
+                .putHash(hash, 0, hash.length);
+    }
+
+    private boolean isReady() {
+        return appender.isReady()
+                && hasReproducedDigest()
+                && replica.getHistory().contains(replica.getVerifiedIndex());
+    }
+
+    private long getOwnAnnouncementId() {
+        ClusterState state = replica.getCommittedState();
+        return state.getPhase().isPending() && isOwnPlan(state.getPlan())
+                ? state.getPlan().announcementId()
+                : 0;
+    }
+
+    private boolean isOwnPlan(HandoffPlan plan) {
+        return plan.generation() == spec.getGeneration()
+                && plan.rulesVersion() == spec.cluster().rulesVersion()
+                && plan.membershipDigest().equals(membershipDigest);
+    }
+}

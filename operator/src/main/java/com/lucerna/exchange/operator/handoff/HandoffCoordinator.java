@@ -1,0 +1,180 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.sequencer.EpochEnder;
+import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.service.RegistryFeed;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.operator.state.LogEntry;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Blue's decisions: logs an announcement, ends the last epoch with SEAL if green is ready, and logs one outcome. */
+public final class HandoffCoordinator implements EpochEnder {
+    private static final Logger LOG = LoggerFactory.getLogger(HandoffCoordinator.class);
+    private static final int ID_ENTRY_BYTES = LogEntry.HEADER_BYTES + Long.BYTES;
+
+    private final OperatorSettings settings;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final LogAppender appender;
+    private final CandidateLinks candidates;
+    private final RegistryFeed registry;
+    private final SnapshotService snapshots;
+    private final NanoClock clock;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + HandoffPlan.ENCODED_BYTES]);
+    private long cancelledId;
+    private long sealTerm = -1;
+    private long sealIndex;
+    private long sealTimeNs;
+    private long lastPauseUs;
+    private String lastAbortReason = "";
+
+    public HandoffCoordinator(
+            OperatorSettings settings,
+            RaftNode raft,
+            Replica replica,
+            LogAppender appender,
+            CandidateLinks candidates,
+            RegistryFeed registry,
+            SnapshotService snapshots,
+            NanoClock clock) {
+        this.settings = settings;
+        this.raft = raft;
+        this.replica = replica;
+        this.appender = appender;
+        this.candidates = candidates;
+        this.registry = registry;
+        this.snapshots = snapshots;
+        this.clock = clock;
+    }
+
+    /** Records the administrator's request to abort. It has no effect once the handoff has an outcome. */
+    public void requestAbort(long announcementId) {
+        cancelledId = announcementId;
+    }
+
+    /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
+    public boolean advanceHandoff(long nowNs) {
+        if (!appender.isActiveLeader()) {
+            return false;
+        }
+        ClusterState state = appender.getProjectedState();
+        if (!state.getPhase().isPending()) {
+            HandoffPlan announced = registry.getPendingAnnouncement();
+            return announced != null && state.canAnnounce(announced) && appendAnnouncement(announced);
+        }
+        if (cancelledId == state.getPlan().announcementId()) {
+            return appendAbort("the administrator cancelled it");
+        }
+        if (state.getPhase() == HandoffPhase.SEALED) {
+            return decideOutcome(state, nowNs);
+        }
+        return state.getEpoch() >= state.getPlan().handoffEpoch()
+                && appendAbort("the handoff epoch had begun before the announcement was logged");
+    }
+
+    private boolean decideOutcome(ClusterState state, long nowNs) {
+        if (sealTerm != raft.getTerm()) {
+            return appendAbort("the leader changed after SEAL");
+        }
+        CandidateProgress report = candidates.findReadyReport(state.getPlan());
+        if (report != null
+                && report.verifiedPosition == state.getPosition()
+                && replica.getVerifiedIndex() >= sealIndex
+                && replica.getHistory().contains(sealIndex)) {
+            if (!replica.getHistory().hasHash(sealIndex, report.hash)) {
+                return appendAbort("the new cluster has another output hash at SEAL");
+            }
+            lastPauseUs = TimeUnit.NANOSECONDS.toMicros(nowNs - sealTimeNs);
+            return appendWithId(EntryKind.COMMIT, state.getTimeMs());
+        }
+        return nowNs - sealTimeNs > TimeUnit.MILLISECONDS.toNanos(settings.handoffTimeoutMs())
+                && appendAbort("the new cluster did not report within timeoutMs=" + settings.handoffTimeoutMs());
+    }
+
+    @Override
+    public boolean endEpoch(long timeMs) {
+        ClusterState state = appender.getProjectedState();
+        HandoffPlan plan = state.getPlan();
+        if (state.getPhase() == HandoffPhase.ANNOUNCED && state.getEpoch() + 1 == plan.handoffEpoch()) {
+            CandidateProgress report = candidates.findReadyReport(plan);
+            // The report names the log time that green has reached, so an old report counts as lag.
+            if (report != null && timeMs - report.verifiedTimeMs < settings.handoffMaxLagMs()) {
+                return appendSeal(timeMs);
+            }
+            String reason = report == null
+                    ? "the new cluster has no leader that reproduced a state digest"
+                    : "the new cluster had lagMs=" + (timeMs - report.verifiedTimeMs);
+            if (!appendAbort(reason)) {
+                return false;
+            }
+        }
+        return appender.appendEntry(EntryKind.EPOCH_END, timeMs, buffer, 0, LogEntry.HEADER_BYTES);
+    }
+
+    /** On every operator, signs the ABORT certificate that the registry still lacks. Call it periodically. */
+    public void certifyAbortIfDue() {
+        HandoffPlan announced = registry.getPendingAnnouncement();
+        if (announced != null
+                && raft.isRecovered()
+                && replica.isActivated()
+                && !replica.isRetired()
+                && replica.isPhaseVerified()
+                && replica.getCommittedState().isAborted(announced.announcementId())) {
+            snapshots.certifyAbort(announced.announcementId());
+        }
+    }
+
+    private boolean appendSeal(long timeMs) {
+        if (!appendWithId(EntryKind.SEAL, timeMs)) {
+            return false;
+        }
+        sealTerm = raft.getTerm();
+        sealIndex = appender.getLastAppendedIndex();
+        sealTimeNs = clock.nanoTime();
+        return true;
+    }
+
+    // Entries that end no epoch keep the previous log time, so that they cannot step over an epoch's end.
+    private boolean appendAnnouncement(HandoffPlan plan) {
+        plan.encode(buffer, LogEntry.HEADER_BYTES);
+        return appender.appendEntry(
+                EntryKind.ANNOUNCE, appender.getProjectedState().getTimeMs(), buffer, 0, buffer.capacity());
+    }
+
+    private boolean appendAbort(String reason) {
+        if (!appendWithId(EntryKind.ABORT, appender.getProjectedState().getTimeMs())) {
+            return false;
+        }
+        lastAbortReason = reason;
+        LOG.warn("Aborting {} because {}", appender.getProjectedState().getPlan(), reason);
+        return true;
+    }
+
+    private boolean appendWithId(EntryKind kind, long timeMs) {
+        long announcementId = appender.getProjectedState().getPlan().announcementId();
+        buffer.putLong(LogEntry.HEADER_BYTES, announcementId, ByteOrder.LITTLE_ENDIAN);
+        return appender.appendEntry(kind, timeMs, buffer, 0, ID_ENTRY_BYTES);
+    }
+
+    /** Returns the time from SEAL to COMMIT, if this operator logged them; otherwise 0. */
+    public long getLastPauseUs() {
+        return lastPauseUs;
+    }
+
+    /** Returns why this operator last logged ABORT, or an empty string. */
+    public String getLastAbortReason() {
+        return lastAbortReason;
+    }
+}

@@ -1,0 +1,93 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.operator.link.MalformedFrameException;
+import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.state.LogEntry;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableRingBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** The entries received from one {@link LogExport} that green's leader has not yet appended to its own log. */
+final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
+    private static final int MAX_ENTRIES_PER_CYCLE = 256;
+
+    private final LogAppender appender;
+    private final int windowBytes;
+    private final ExpandableRingBuffer entries = new ExpandableRingBuffer(0, 1 << 30, false);
+    private final LogEntry entry = new LogEntry();
+    private long streamId;
+    private long nextPosition;
+    private long appendedBytes;
+    private long grantedLimit;
+
+    ImportStream(LogAppender appender, int windowBytes) {
+        this.appender = appender;
+        this.windowBytes = windowBytes;
+    }
+
+    /** Drops what is queued and starts a stream, under a new id, at {@code fromPosition}; 0 starts none. */
+    void restartStream(long fromPosition) {
+        entries.consume((_, _, _, _) -> true, Integer.MAX_VALUE);
+        streamId++;
+        nextPosition = fromPosition;
+        appendedBytes = 0;
+        grantedLimit = 0;
+    }
+
+    long getStreamId() {
+        return streamId;
+    }
+
+    /** Returns the position of the next entry to be received. */
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    boolean isGrantDue() {
+        return appendedBytes + windowBytes - grantedLimit >= windowBytes / 4;
+    }
+
+    /** Returns the byte limit to send to the source. */
+    long grantWindow() {
+        grantedLimit = appendedBytes + windowBytes;
+        return grantedLimit;
+    }
+
+    /** Queues the entries of one frame. */
+    void addEntries(DirectBuffer buffer, int offset, int length) {
+        int endOffset = offset + length;
+        for (int itemOffset = offset, entryLength; itemOffset < endOffset; itemOffset += Integer.BYTES + entryLength) {
+            int availableBytes = endOffset - itemOffset - Integer.BYTES;
+            entryLength = availableBytes < 0 ? 0 : buffer.getInt(itemOffset, ByteOrder.LITTLE_ENDIAN);
+            if (entryLength < LogEntry.HEADER_BYTES || entryLength > availableBytes) {
+                throw new MalformedFrameException("exported entry has an invalid length=" + entryLength);
+            }
+            long position =
+                    entry.wrap(buffer, itemOffset + Integer.BYTES, entryLength).getPosition();
+            if (position != nextPosition || !entries.append(buffer, itemOffset + Integer.BYTES, entryLength)) {
+                throw new MalformedFrameException(
+                        "exported entry has position=" + position + " but expected position=" + nextPosition);
+            }
+            nextPosition++;
+        }
+    }
+
+    /** Appends queued entries as far as the log takes them, and returns a positive value if it appended any. */
+    int appendEntries() {
+        return entries.consume(this, MAX_ENTRIES_PER_CYCLE) > 0 ? 1 : 0;
+    }
+
+    @Override
+    public boolean onMessage(MutableDirectBuffer buffer, int offset, int length, int headOffset) {
+        boolean isAppended = appender.hasCapacity()
+                && appender.getOutstandingBytes() < windowBytes
+                && appender.appendEncodedEntry(buffer, offset, length);
+        appendedBytes += isAppended ? length : 0;
+        return isAppended;
+    }
+}

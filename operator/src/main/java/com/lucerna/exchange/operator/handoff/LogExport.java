@@ -1,0 +1,106 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.consensus.EntryType;
+import com.lucerna.exchange.consensus.LogReader;
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.operator.link.DataFrameBuilder;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
+import com.lucerna.exchange.transport.Link;
+
+/** One stream of verified entries to the leader of a candidate cluster, each with the output hash expected after it. */
+final class LogExport implements AutoCloseable {
+    private static final long NO_INDEX = -1;
+    private static final int MAX_ENTRIES_PER_CYCLE = 1024;
+    private static final int MAX_BYTES_PER_CYCLE = 64 << 10;
+
+    private final long streamId;
+    private final RaftLog log;
+    private final Replica replica;
+    private final LogReader reader;
+    private final LogEntry entry = new LogEntry();
+    private final DataFrameBuilder<ExportedEntriesEncoder> frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
+    private long nextPosition;
+    private long nextIndex = NO_INDEX;
+    /** Whether {@link #nextIndex} is still an upper bound of the index that holds {@link #nextPosition}. */
+    private boolean isSeekingBackward = true;
+
+    private long sentBytes;
+    private long byteLimit;
+    private boolean isPruned;
+
+    LogExport(long streamId, long fromPosition, RaftLog log, Replica replica) {
+        this.streamId = streamId;
+        this.nextPosition = fromPosition;
+        this.log = log;
+        this.replica = replica;
+        reader = log.openReader();
+        frame.getEncoder().streamId(streamId);
+    }
+
+    long getStreamId() {
+        return streamId;
+    }
+
+    void setByteLimit(long limit) {
+        byteLimit = limit;
+    }
+
+    /** Sends a bounded run of entries, and returns the number of entries read. */
+    int sendEntries(Link link) {
+        if (isPruned || nextPosition > replica.getVerifiedPosition()) {
+            return 0;
+        }
+        if (nextIndex == NO_INDEX) {
+            // Each application entry has the next position, so only Raft's own entries make this too high.
+            nextIndex = replica.getVerifiedIndex() - (replica.getVerifiedPosition() - nextPosition);
+        }
+        long cycleLimit = Math.min(byteLimit, sentBytes + MAX_BYTES_PER_CYCLE);
+        int readCount = 0;
+        while (readCount < MAX_ENTRIES_PER_CYCLE && sentBytes < cycleLimit && nextIndex <= replica.getVerifiedIndex()) {
+            isPruned = isPruned || nextIndex <= log.getBaseIndex();
+            if (isPruned || !reader.tryRead(nextIndex)) {
+                break;
+            }
+            visitEntry();
+            readCount++;
+        }
+        if (isPruned || !frame.isEmpty()) {
+            frame.getEncoder().isPruned(FrameWriter.toFlag(isPruned));
+            frame.sendFrame(link);
+        }
+        return readCount;
+    }
+
+    private void visitEntry() {
+        if (reader.getType() != EntryType.APPLICATION) {
+            nextIndex += isSeekingBackward ? -1 : 1;
+            return;
+        }
+        long position = entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength())
+                .getPosition();
+        if (position > nextPosition) {
+            // Going forward, a jump means that this cluster itself started from a snapshot beyond the position.
+            isPruned = !isSeekingBackward;
+            nextIndex -= position - nextPosition;
+            return;
+        }
+        isSeekingBackward = false;
+        if (position == nextPosition) {
+            frame.appendInt(reader.getLength());
+            int copyOffset = frame.appendBytes(reader.getBuffer(), reader.getOffset(), reader.getLength());
+            LogEntry.putExpectedHashPrefix(
+                    frame.getBuffer(), copyOffset, replica.getHistory().getHashPrefix(nextIndex));
+            sentBytes += reader.getLength();
+            nextPosition++;
+        }
+        nextIndex++;
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+}

@@ -1,0 +1,259 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.operator.link.Frame;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.OperatorLink;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.replica.StateRestorer;
+import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
+import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
+import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.Network;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Green's side of the links to blue's operators. Every green operator reports on them, which pins blue's log. Green's
+ * leader also imports from one of them, preferably a follower, so that blue's leader has no extra work.
+ */
+public final class LogImporter implements OperatorLink.Handler {
+    private static final int NO_SOURCE = -1;
+    private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Shorter than the lag at which blue aborts, so that one paused blue operator does not cause that. */
+    private static final long ANNOUNCED_STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final class Source {
+        final OperatorLink connection;
+        long verifiedPosition;
+        boolean isLeader;
+        /** A position that this operator has refused as pruned, or 0. */
+        long prunedPosition;
+
+        Source(OperatorLink connection) {
+            this.connection = connection;
+        }
+
+        boolean canExport(long position) {
+            return connection.getOpenLink() != null && verifiedPosition > 0 && prunedPosition < position;
+        }
+    }
+
+    private final OperatorSpec spec;
+    private final ClusterConfig sourceCluster;
+    private final Network network;
+    private final NanoClock clock;
+    private final Replica replica;
+    private final StateRestorer restorer;
+    private final LogAppender appender;
+    private final CandidateReporter reporter;
+    private final SnapshotService snapshots;
+    private final Source[] sources;
+    private final ImportStream stream;
+    private final FrameWriter writer = new FrameWriter();
+    private final CandidateReportEncoder reportEncoder = new CandidateReportEncoder();
+    private final ExportRequestEncoder requestEncoder = new ExportRequestEncoder();
+    private final SourceStatusDecoder statusDecoder = new SourceStatusDecoder();
+    private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
+    private int sourceId = NO_SOURCE;
+    private long lastProgressNs;
+    private long sourceTimeMs;
+    private boolean isFinished;
+
+    public LogImporter(
+            OperatorSpec spec,
+            ClusterConfig sourceCluster,
+            Network network,
+            NanoClock clock,
+            Replica replica,
+            StateRestorer restorer,
+            LogAppender appender,
+            SnapshotService snapshots) {
+        this.spec = spec;
+        this.sourceCluster = sourceCluster;
+        this.network = network;
+        this.clock = clock;
+        this.replica = replica;
+        this.restorer = restorer;
+        this.appender = appender;
+        this.snapshots = snapshots;
+        reporter = new CandidateReporter(spec, replica, appender, snapshots, clock.nanoTime());
+        stream = new ImportStream(appender, spec.settings().importWindowBytes());
+        sources = new Source[sourceCluster.operators().size()];
+        Arrays.setAll(
+                sources,
+                id -> new Source(
+                        new OperatorLink(sourceCluster.generation(), id, spec.getLinkTimeoutMs(), clock, this)));
+    }
+
+    /** Dials blue until this cluster has a registered checkpoint, which also tells blue that it is no longer needed. */
+    public void maintainLinks(long nowNs) {
+        ClusterState state = replica.getCommittedState();
+        isFinished |= replica.isRetired()
+                || (replica.isActivated()
+                        && (state.getPlan().generation() != spec.getGeneration()
+                                || snapshots.getStatus().registeredEpoch()
+                                        >= state.getPlan().handoffEpoch()));
+        for (int id = 0; id < sources.length; id++) {
+            OperatorLink connection = sources[id].connection;
+            if (isFinished) {
+                connection.closeLink();
+            } else {
+                connection.closeIfSilent(nowNs);
+                var config = sourceCluster.getOperator(id);
+                connection.dialIfDue(network, config.host(), config.peerPort(), nowNs);
+            }
+        }
+    }
+
+    /** Appends imported entries, sends reports and flushes. */
+    public int importEntries(long nowNs) {
+        if (isFinished) {
+            return 0;
+        }
+        reporter.checkActivation();
+        int workCount = 0;
+        if (appender.isReady() && appender.getProjectedState().getGeneration() < spec.getGeneration()) {
+            if (sourceId == NO_SOURCE || isStalled(nowNs)) {
+                selectSource(nowNs);
+            }
+            workCount = appender.isReady() ? stream.appendEntries() : 0;
+            if (sourceId != NO_SOURCE && stream.isGrantDue()) {
+                sendRequest(stream.getNextPosition());
+            }
+        } else {
+            stopStream();
+        }
+        boolean isReportDue = reporter.isReportDue(nowNs);
+        if (isReportDue) {
+            reporter.encodeReport(writer.begin(reportEncoder), nowNs);
+        }
+        for (Source source : sources) {
+            Link link = source.connection.getOpenLink();
+            if (link != null) {
+                if (isReportDue) {
+                    writer.send(link, reportEncoder);
+                }
+                link.flush();
+            }
+        }
+        return workCount;
+    }
+
+    /** Returns whether the source has sent nothing for a while although a blue operator has more. */
+    private boolean isStalled(long nowNs) {
+        boolean isMoreAvailable = false;
+        for (Source source : sources) {
+            isMoreAvailable |= source.verifiedPosition >= stream.getNextPosition();
+        }
+        if (!isMoreAvailable || !stream.isEmpty()) {
+            lastProgressNs = nowNs;
+        }
+        boolean isUrgent = reporter.isDeciding() && getLagMs() < spec.settings().handoffMaxLagMs() * 10L;
+        return nowNs - lastProgressNs > (isUrgent ? ANNOUNCED_STALL_TIMEOUT_NS : STALL_TIMEOUT_NS);
+    }
+
+    private void selectSource(long nowNs) {
+        int stalledId = sourceId;
+        long position = appender.getProjectedState().getPosition() + 1;
+        int bestId = NO_SOURCE;
+        int bestRank = 0;
+        boolean isPrunedAnywhere = false;
+        for (int id = 0; id < sources.length; id++) {
+            Source source = sources[id];
+            isPrunedAnywhere |= source.prunedPosition >= position;
+            int rank = 1
+                    + (source.verifiedPosition >= position ? 4 : 0)
+                    + (id == stalledId ? 0 : 2)
+                    + (source.isLeader ? 0 : 1);
+            if (source.canExport(position) && rank > bestRank) {
+                bestId = id;
+                bestRank = rank;
+            }
+        }
+        lastProgressNs = nowNs;
+        if (bestId != stalledId) {
+            stopStream();
+            sourceId = bestId;
+            stream.restartStream(position);
+        }
+        if (bestId == NO_SOURCE && isPrunedAnywhere) {
+            restorer.requestRestore(position, "the source cluster has pruned position=" + position);
+        }
+    }
+
+    private void stopStream() {
+        if (sourceId != NO_SOURCE) {
+            stream.restartStream(0);
+            sendRequest(0);
+            sourceId = NO_SOURCE;
+        }
+    }
+
+    private void sendRequest(long fromPosition) {
+        Link link = sources[sourceId].connection.getOpenLink();
+        if (link != null) {
+            writer.begin(requestEncoder)
+                    .streamId(stream.getStreamId())
+                    .fromPosition(fromPosition)
+                    .byteLimit(stream.grantWindow());
+            writer.send(link, requestEncoder);
+        }
+    }
+
+    /** Returns how far this operator's executed log time is behind blue's verified one; -1 if that is unknown. */
+    public long getLagMs() {
+        return sourceTimeMs == 0 || !replica.isLoaded()
+                ? -1
+                : Math.max(0, sourceTimeMs - replica.getOutlook().getTimeMs());
+    }
+
+    public boolean hasReproducedDigest() {
+        return reporter.hasReproducedDigest();
+    }
+
+    @Override
+    public void onOpened(int operatorId, Link link) {}
+
+    @Override
+    public void onFrame(int operatorId, Frame frame) {
+        Source source = sources[operatorId];
+        switch (frame.getTemplateId()) {
+            case SourceStatusDecoder.TEMPLATE_ID -> {
+                SourceStatusDecoder status = frame.decode(statusDecoder);
+                source.verifiedPosition = status.verifiedPosition();
+                source.isLeader = status.isLeader() == Flag.YES;
+                sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
+            }
+            case ExportedEntriesDecoder.TEMPLATE_ID -> {
+                ExportedEntriesDecoder entries = frame.decode(entriesDecoder);
+                if (operatorId == sourceId && entries.streamId() == stream.getStreamId()) {
+                    int length = frame.getDataLength(Integer.BYTES);
+                    stream.addEntries(frame.getBuffer(), frame.getDataOffset(Integer.BYTES), length);
+                    lastProgressNs = clock.nanoTime();
+                    if (entries.isPruned() == Flag.YES) {
+                        source.prunedPosition = stream.getNextPosition();
+                        stopStream();
+                    }
+                }
+            }
+            default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    @Override
+    public void onClosed(int operatorId) {
+        sources[operatorId].verifiedPosition = 0;
+        if (operatorId == sourceId) {
+            stopStream();
+        }
+    }
+}

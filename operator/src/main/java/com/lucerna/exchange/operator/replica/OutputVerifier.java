@@ -1,0 +1,244 @@
+package com.lucerna.exchange.operator.replica;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.PeerLinks;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HashTieDecoder;
+import com.lucerna.exchange.protocol.sbe.HashTieEncoder;
+import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
+import com.lucerna.exchange.protocol.sbe.OutputHashEncoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Advances the verified index. Followers send the leader their latest output hash. The leader verifies an entry of its
+ * own term once a majority has its hash there, and sends that hash back. A follower verifies it if its own is equal.
+ */
+public final class OutputVerifier {
+    private static final Logger LOG = LoggerFactory.getLogger(OutputVerifier.class);
+    /** How long the verified hash waits for another frame to the same follower, which saves a system call. */
+    private static final long MAX_NOTICE_DELAY_NS = 300_000;
+
+    private final OperatorSpec spec;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final HashHistory history;
+    private final PeerLinks peers;
+    private final HashClaims[] claims;
+    /** On the leader: the highest index at which each peer's hash equals this operator's. */
+    private final long[] matchedIndexes;
+    /** On the leader: whether each peer's last comparable hash differed. */
+    private final boolean[] isDisagreeing;
+    /** The index of the last hash sent to each peer. */
+    private final long[] sentIndexes;
+
+    private final long[] sentTimesNs;
+    private final OutputHashEncoder hashEncoder = new OutputHashEncoder();
+    private final byte[] hash = new byte[OutputChain.HASH_BYTES];
+    private long term;
+    private int leaderId = RaftNode.NO_NODE;
+    private long lastProgressNs;
+
+    public OutputVerifier(OperatorSpec spec, RaftNode raft, Replica replica, PeerLinks peers) {
+        this.spec = spec;
+        this.raft = raft;
+        this.replica = replica;
+        this.history = replica.getHistory();
+        this.peers = peers;
+        int operatorCount = spec.getOperatorCount();
+        claims = new HashClaims[operatorCount];
+        Arrays.setAll(claims, _ -> new HashClaims());
+        matchedIndexes = new long[operatorCount];
+        isDisagreeing = new boolean[operatorCount];
+        sentIndexes = new long[operatorCount];
+        sentTimesNs = new long[operatorCount];
+    }
+
+    /** Forgets what a peer stated and was sent: it may have restarted. */
+    public void resetPeer(int peerId) {
+        claims[peerId].clear();
+        matchedIndexes[peerId] = 0;
+        isDisagreeing[peerId] = false;
+        sentIndexes[peerId] = 0;
+    }
+
+    public void onOutputHash(int peerId, OutputHashDecoder message) {
+        followTerm();
+        boolean isExpected = message.isVerified() == Flag.YES ? peerId == leaderId : isLeader();
+        if (message.term() == term && isExpected) {
+            claims[peerId].addClaim(message);
+        }
+    }
+
+    public void onHashTie(int peerId, HashTieDecoder message) {
+        followTerm();
+        if (message.term() == term && peerId == leaderId && replica.isLoaded()) {
+            reportTie(message.logIndex());
+        }
+    }
+
+    /** Compares the peers' hashes with this operator's, and advances the verified index or reports a divergence. */
+    public int verifyOutputs(long nowNs) {
+        followTerm();
+        long previousIndex = replica.getVerifiedIndex();
+        if (replica.isLoaded() && replica.getDivergence() == null) {
+            if (isLeader()) {
+                verifyAsLeader(nowNs);
+            } else if (leaderId != RaftNode.NO_NODE && raft.isRecovered()) {
+                verifyAsFollower();
+            }
+        }
+        return replica.getVerifiedIndex() == previousIndex ? 0 : 1;
+    }
+
+    /** Sends the hashes that peers lack. If {@code isUrgent}, the leader's do not wait for other frames. */
+    public void sendHashes(long nowNs, boolean isUrgent) {
+        followTerm();
+        if (!isLeader()) {
+            if (leaderId != RaftNode.NO_NODE && raft.isRecovered()) {
+                sendHash(leaderId, replica.getHashedIndex(), nowNs);
+            }
+        } else if (replica.getVerifiedIndex() >= raft.getTermStartIndex()) {
+            for (int peerId = 0; peerId < claims.length; peerId++) {
+                if (isUrgent || peers.hasUnflushedFrames(peerId) || nowNs - sentTimesNs[peerId] > MAX_NOTICE_DELAY_NS) {
+                    sendHash(peerId, replica.getVerifiedIndex(), nowNs);
+                }
+            }
+        }
+    }
+
+    /** On the leader, returns the ids of the operators whose last output hash differed from its own. */
+    public List<Integer> listDisagreeingOperators() {
+        return IntStream.range(0, isDisagreeing.length)
+                .filter(peerId -> isDisagreeing[peerId])
+                .boxed()
+                .toList();
+    }
+
+    private void followTerm() {
+        if (raft.getTerm() != term || raft.getLeaderId() != leaderId) {
+            term = raft.getTerm();
+            leaderId = raft.getLeaderId();
+            for (int peerId = 0; peerId < claims.length; peerId++) {
+                resetPeer(peerId);
+            }
+        }
+    }
+
+    private boolean isLeader() {
+        return raft.getRole() == RaftRole.LEADER;
+    }
+
+    private void verifyAsFollower() {
+        for (HashClaims.Claim claim; (claim = claims[leaderId].pollClaim(replica.getHashedIndex())) != null; ) {
+            if (!history.contains(claim.index) || claim.index <= replica.getVerifiedIndex()) {
+                continue;
+            }
+            if (!history.hasHash(claim.index, claim.hash)) {
+                replica.reportDivergence(Divergence.createOutvoted(
+                        claim.position,
+                        "a majority has " + claim + ", but this operator has " + history.describeIndex(claim.index)));
+                return;
+            }
+            replica.markVerified(claim.term, claim.index);
+        }
+    }
+
+    private void verifyAsLeader(long nowNs) {
+        int disagreeingCount = 0;
+        for (int peerId = 0; peerId < claims.length; peerId++) {
+            if (raft.isVoter(peerId)) {
+                compareClaims(peerId);
+            }
+            disagreeingCount += isDisagreeing[peerId] ? 1 : 0;
+        }
+        long majorityIndex = findMajorityIndex();
+        if (majorityIndex > replica.getVerifiedIndex()
+                && majorityIndex >= raft.getTermStartIndex()
+                && history.contains(majorityIndex)) {
+            replica.markVerified(term, majorityIndex);
+            lastProgressNs = nowNs;
+        }
+        long hashedIndex = replica.getHashedIndex();
+        if (disagreeingCount == 0 || replica.getVerifiedIndex() == hashedIndex) {
+            lastProgressNs = nowNs;
+        } else if (spec.getOperatorCount() - disagreeingCount < spec.getMajorityCount()) {
+            replica.reportDivergence(Divergence.createOutvoted(
+                    replica.getVerifiedPosition() + 1,
+                    "operators " + listDisagreeingOperators() + " disagree with "
+                            + history.describeIndex(hashedIndex)));
+        } else if (nowNs - lastProgressNs
+                > TimeUnit.MILLISECONDS.toNanos(spec.settings().hashTieTimeoutMs())) {
+            for (int peerId : listDisagreeingOperators()) {
+                peers.sendMessage(
+                        peerId,
+                        peers.beginMessage(new HashTieEncoder()).term(term).logIndex(hashedIndex));
+            }
+            reportTie(hashedIndex);
+        }
+    }
+
+    private void compareClaims(int peerId) {
+        for (HashClaims.Claim claim; (claim = claims[peerId].pollClaim(replica.getHashedIndex())) != null; ) {
+            if (!history.contains(claim.index)) {
+                continue;
+            }
+            if (history.hasHash(claim.index, claim.hash)) {
+                matchedIndexes[peerId] = Math.max(matchedIndexes[peerId], claim.index);
+                isDisagreeing[peerId] = false;
+            } else if (!isDisagreeing[peerId]) {
+                isDisagreeing[peerId] = true;
+                LOG.error(
+                        "Operator id={} diverges: it has {}, but this operator has {}",
+                        peerId,
+                        claim,
+                        history.describeIndex(claim.index));
+            }
+        }
+    }
+
+    /** Returns the highest index that a majority has matched, this operator included. */
+    private long findMajorityIndex() {
+        long majorityIndex = 0;
+        for (long candidate : matchedIndexes) {
+            int agreeingCount = 1;
+            for (long matchedIndex : matchedIndexes) {
+                agreeingCount += matchedIndex >= candidate ? 1 : 0;
+            }
+            if (candidate > majorityIndex && agreeingCount >= spec.getMajorityCount()) {
+                majorityIndex = candidate;
+            }
+        }
+        return majorityIndex;
+    }
+
+    private void reportTie(long index) {
+        replica.reportDivergence(Divergence.createTie(
+                replica.getVerifiedPosition() + 1,
+                "no output hash has a majority; this operator has " + history.describeIndex(index)));
+    }
+
+    private void sendHash(int peerId, long index, long nowNs) {
+        if (index == sentIndexes[peerId] || !history.contains(index) || !peers.isConnected(peerId)) {
+            return;
+        }
+        history.copyHash(index, hash);
+        peers.beginMessage(hashEncoder)
+                .term(term)
+                .logIndex(index)
+                .position(history.getPosition(index))
+                .isVerified(FrameWriter.toFlag(isLeader()))
+                .putHash(hash, 0, hash.length);
+        peers.sendMessage(peerId, hashEncoder);
+        sentIndexes[peerId] = index;
+        sentTimesNs[peerId] = nowNs;
+    }
+}

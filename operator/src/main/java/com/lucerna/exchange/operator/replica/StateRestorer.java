@@ -1,0 +1,168 @@
+package com.lucerna.exchange.operator.replica;
+
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.service.RestoreRequest;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterChunk;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the state is replaced by a snapshot, and by which: at start, when the log no longer continues the state,
+ * and after a divergence. Raft keeps replicating meanwhile.
+ */
+public final class StateRestorer {
+    private static final Logger LOG = LoggerFactory.getLogger(StateRestorer.class);
+
+    private final OperatorSpec spec;
+    private final RaftNode raft;
+    private final RaftLog log;
+    private final Replica replica;
+    private final SnapshotService snapshots;
+    private final Supplier<Engine> genesisFactory;
+    private final UnaryOperator<Engine> engineDecorator;
+    private @Nullable CompletableFuture<Optional<RestoredEpoch>> restore;
+    private RestoreRequest request = new RestoreRequest(0, 0);
+    /** Set from a callback in which the state must not change. */
+    private @Nullable String requestedReason = "the operator starts";
+
+    private long requestedPosition;
+    private boolean isAwaitingLaterSnapshot;
+    private long retryDeadlineNs;
+    private long outvotedBaseEpoch = -1;
+    private int divergenceCount;
+    private String lastDivergence = "";
+
+    public StateRestorer(
+            OperatorSpec spec,
+            RaftNode raft,
+            RaftLog log,
+            Replica replica,
+            SnapshotService snapshots,
+            Supplier<Engine> genesisFactory,
+            UnaryOperator<Engine> engineDecorator) {
+        this.spec = spec;
+        this.raft = raft;
+        this.log = log;
+        this.replica = replica;
+        this.snapshots = snapshots;
+        this.genesisFactory = genesisFactory;
+        this.engineDecorator = engineDecorator;
+    }
+
+    /** Abandons the state now, and restores a snapshot at or after {@code minPosition} in the next duty cycle. */
+    public void requestRestore(long minPosition, String reason) {
+        replica.unloadState();
+        requestedReason = reason;
+        requestedPosition = minPosition;
+    }
+
+    public int maintainState(long nowNs) {
+        if (replica.isLoaded()) {
+            checkState(nowNs);
+        } else if (isAwaitingLaterSnapshot && nowNs - retryDeadlineNs >= 0) {
+            isAwaitingLaterSnapshot = false;
+            requestRestore(0, "no later snapshot appeared");
+        }
+        long minIndex = Math.max(log.getBaseIndex(), raft.getRequiredSnapshotIndex());
+        long reachableIndex = replica.isLoaded() ? replica.getSubmittedIndex() : request.minIndex();
+        if (requestedReason == null && reachableIndex < minIndex) {
+            requestRestore(replica.isLoaded() ? 0 : request.minPosition(), "the log is pruned to index=" + minIndex);
+        }
+        if (requestedReason != null) {
+            abandonRestore();
+            request = new RestoreRequest(minIndex, requestedPosition);
+            LOG.info("Restoring a snapshot because {}: {}", requestedReason, request);
+            requestedReason = null;
+            snapshots.setSignablePosition(0);
+            restore = snapshots.restoreSnapshot(request);
+            return 1;
+        }
+        if (restore == null || !restore.isDone() || !replica.canLoadState()) {
+            return 0;
+        }
+        installState(restore.join().orElseGet(this::createGenesis));
+        restore = null;
+        return 1;
+    }
+
+    private void checkState(long nowNs) {
+        long outvotedEpoch = snapshots.getStatus().outvotedEpoch();
+        if (outvotedEpoch > replica.getBaseEpoch()) {
+            replica.reportDivergence(Divergence.createOutvoted(
+                    replica.getVerifiedPosition(), "the state digest of epoch=" + outvotedEpoch + " has no majority"));
+        }
+        Divergence divergence = replica.getDivergence();
+        if (divergence != null) {
+            healDivergence(divergence, nowNs);
+        } else if (replica.getRequiredPosition() > 0) {
+            requestRestore(replica.getRequiredPosition(), "the imported log starts after the state");
+        }
+    }
+
+    /** A transient fault does not repeat, so the first remedy is a replay. A repeated one needs a later snapshot. */
+    private void healDivergence(Divergence divergence, long nowNs) {
+        divergenceCount++;
+        lastDivergence = divergence.description();
+        String evidence = lastDivergence + "\nlast verified: "
+                + replica.getHistory().describeIndex(replica.getVerifiedIndex()) + "\nrestored from epoch="
+                + replica.getBaseEpoch() + "\ncommitted state: " + replica.getCommittedState() + "\n";
+        LOG.error("Operator id={} stops serving and signing: {}", spec.operatorId(), evidence);
+        snapshots.saveEvidence("divergence-after-position-" + replica.getVerifiedPosition() + ".txt", evidence);
+        isAwaitingLaterSnapshot = divergence.isOutvoted() && outvotedBaseEpoch == replica.getBaseEpoch();
+        if (divergence.isOutvoted()) {
+            outvotedBaseEpoch = replica.getBaseEpoch();
+        }
+        retryDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(spec.settings().outvoteRetryMs());
+        long basePosition = replica.getBasePosition();
+        requestRestore(
+                isAwaitingLaterSnapshot ? basePosition + 1 : 0,
+                "it diverged at or before position=" + divergence.position());
+    }
+
+    private RestoredEpoch createGenesis() {
+        return new RestoredEpoch(
+                new LogAddress(spec.getGeneration(), 0, 0),
+                ClusterChunk.createGenesis(spec.getGeneration(), spec.cluster().rulesVersion()),
+                genesisFactory.get());
+    }
+
+    private void installState(RestoredEpoch restored) {
+        LogAddress address = restored.address();
+        if (address.generation() == spec.getGeneration() && address.index() > 0) {
+            raft.onSnapshotInstalled(address.index(), address.term());
+        }
+        replica.loadState(new RestoredEpoch(address, restored.cluster(), engineDecorator.apply(restored.engine())));
+        isAwaitingLaterSnapshot = false;
+        LOG.info("Restored {} at {}", restored.cluster(), address);
+    }
+
+    /** Frees the engine of a restore that will not be installed, now or when it completes. */
+    public void abandonRestore() {
+        if (restore != null) {
+            var _ = restore.thenAccept(
+                    restored -> restored.ifPresent(epoch -> epoch.engine().close()));
+            restore = null;
+        }
+    }
+
+    public int getDivergenceCount() {
+        return divergenceCount;
+    }
+
+    /** Returns the description of the last divergence, or an empty string. */
+    public String getLastDivergence() {
+        return lastDivergence;
+    }
+}

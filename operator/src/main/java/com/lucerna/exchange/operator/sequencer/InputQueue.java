@@ -1,0 +1,80 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.LogEntry;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayQueue;
+
+/**
+ * The inputs that await a log entry, as whole message lists. An entry is formed in place: its header overwrites bytes
+ * of the previous entry, which the log has copied.
+ */
+final class InputQueue {
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    /** The lengths of the entries that are closed; the inputs after them form the open one. */
+    private final IntArrayQueue closedLengths = new IntArrayQueue();
+
+    private final int maxBatchBytes;
+    private int startOffset = LogEntry.HEADER_BYTES;
+    private int endOffset = LogEntry.HEADER_BYTES;
+    private int openLength;
+    private long addedBytes;
+
+    InputQueue(int maxBatchBytes) {
+        this.maxBatchBytes = maxBatchBytes;
+    }
+
+    void addInputs(DirectBuffer source, int offset, int length) {
+        int queuedBytes = getQueuedBytes();
+        if (startOffset - LogEntry.HEADER_BYTES > queuedBytes) {
+            buffer.putBytes(LogEntry.HEADER_BYTES, buffer.byteArray(), startOffset, queuedBytes);
+            startOffset = LogEntry.HEADER_BYTES;
+            endOffset = startOffset + queuedBytes;
+        }
+        buffer.putBytes(endOffset, source, offset, length);
+        endOffset += length;
+        addedBytes += length;
+        openLength += length;
+        if (openLength >= maxBatchBytes) {
+            closedLengths.addInt(openLength);
+            openLength = 0;
+        }
+    }
+
+    /** Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full. */
+    boolean appendBatch(LogAppender appender, long timeMs) {
+        int length = closedLengths.isEmpty() ? openLength : closedLengths.peekInt();
+        int entryOffset = startOffset - LogEntry.HEADER_BYTES;
+        if (!appender.appendEntry(EntryKind.BATCH, timeMs, buffer, entryOffset, LogEntry.HEADER_BYTES + length)) {
+            return false;
+        }
+        startOffset += length;
+        if (closedLengths.isEmpty()) {
+            openLength = 0;
+        } else {
+            closedLengths.pollInt();
+        }
+        return true;
+    }
+
+    int getQueuedBytes() {
+        return endOffset - startOffset;
+    }
+
+    /** Returns the total of bytes ever added. */
+    long getAddedBytes() {
+        return addedBytes;
+    }
+
+    /** Returns the total of bytes that were appended or dropped. */
+    long getRemovedBytes() {
+        return addedBytes - getQueuedBytes();
+    }
+
+    void clear() {
+        closedLengths.clear();
+        startOffset = endOffset;
+        openLength = 0;
+    }
+}

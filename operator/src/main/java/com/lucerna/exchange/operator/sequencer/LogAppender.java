@@ -1,0 +1,126 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.LogEntry;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * The only writer of application entries. A new leader first executes its whole log. From then on it applies what it
+ * appends to a projected cluster state, so it knows the position, the epoch and the handoff phase at the end of the log.
+ */
+public final class LogAppender {
+    private static final long NO_TERM = -1;
+
+    private final int generation;
+    private final int maxOutstandingCount;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final LogEntry entry = new LogEntry();
+    /** Index and length, alternately, of the appended entries that are not yet done. */
+    private final LongArrayQueue outstanding = new LongArrayQueue();
+
+    private ClusterState projectedState = ClusterState.createGenesis(0, 0);
+    private long projectedTerm = NO_TERM;
+    private long lastAppendedTerm = NO_TERM;
+    private long lastAppendedIndex;
+    private long outstandingBytes;
+    private long lastProgressNs;
+
+    public LogAppender(OperatorSpec spec, RaftNode raft, Replica replica) {
+        this.generation = spec.getGeneration();
+        this.maxOutstandingCount = spec.settings().pipelineSlotCount() / 2;
+        this.raft = raft;
+        this.replica = replica;
+    }
+
+    /** Observes changes of leadership and the progress of appended entries. Call it in every duty cycle. */
+    public void updateProjection(long nowNs) {
+        if (!replica.isLoaded() || raft.getTerm() != projectedTerm) {
+            projectedTerm = NO_TERM;
+        }
+        if (projectedTerm == NO_TERM && replica.isLoaded() && raft.canPropose()) {
+            long ownLastIndex = lastAppendedTerm == raft.getTerm() ? lastAppendedIndex : 0;
+            if (replica.getHashedIndex() >= Math.max(raft.getTermStartIndex(), ownLastIndex)) {
+                projectedState = replica.getCommittedState().copy();
+                projectedTerm = raft.getTerm();
+                outstanding.clear();
+                outstandingBytes = 0;
+            }
+        }
+        // An importing leader must not wait for verification: followers that start from later snapshots report nothing.
+        long doneIndex = replica.isActivated() ? replica.getVerifiedIndex() : replica.getHashedIndex();
+        if (outstanding.isEmpty() || outstanding.peekLong() <= doneIndex) {
+            lastProgressNs = nowNs;
+        }
+        while (!outstanding.isEmpty() && outstanding.peekLong() <= doneIndex) {
+            outstanding.pollLong();
+            outstandingBytes -= outstanding.pollLong();
+        }
+    }
+
+    /** Returns whether this operator leads and knows the state at the end of its log. */
+    public boolean isReady() {
+        return projectedTerm == raft.getTerm() && raft.canPropose() && replica.isLoaded();
+    }
+
+    /** Returns whether it {@link #isReady()} and its cluster is the active one, now and at the end of the log. */
+    public boolean isActiveLeader() {
+        return isReady() && replica.isActivated() && projectedState.getGeneration() == generation;
+    }
+
+    /** Returns the state after the last appended entry. It is valid while {@link #isReady()}; do not change it. */
+    public ClusterState getProjectedState() {
+        return projectedState;
+    }
+
+    /** Returns whether few enough entries are outstanding that the pipeline can hold all their outputs. */
+    public boolean hasCapacity() {
+        return getOutstandingCount() < maxOutstandingCount;
+    }
+
+    /** Fills in the header that starts at {@code offset} and appends the entry. Returns false if the log is full. */
+    public boolean appendEntry(EntryKind kind, long timeMs, MutableDirectBuffer buffer, int offset, int length) {
+        LogEntry.putHeader(buffer, offset, kind, generation, projectedState.getPosition() + 1, timeMs);
+        return appendEncodedEntry(buffer, offset, length);
+    }
+
+    /** Appends a complete entry, which must take effect. Returns false if the log is full. */
+    public boolean appendEncodedEntry(DirectBuffer buffer, int offset, int length) {
+        long index = raft.propose(buffer, offset, length);
+        if (index == RaftNode.NOT_APPENDED) {
+            return false;
+        }
+        if (!projectedState.applyEntry(entry.wrap(buffer, offset, length))) {
+            throw new IllegalStateException("entry kind=" + entry.getKind() + " has no effect on " + projectedState);
+        }
+        lastAppendedTerm = projectedTerm;
+        lastAppendedIndex = index;
+        outstanding.addLong(index);
+        outstanding.addLong(length);
+        outstandingBytes += length;
+        return true;
+    }
+
+    public long getLastAppendedIndex() {
+        return lastAppendedIndex;
+    }
+
+    public int getOutstandingCount() {
+        return outstanding.size() / 2;
+    }
+
+    public long getOutstandingBytes() {
+        return outstandingBytes;
+    }
+
+    /** Returns for how long entries have been outstanding without any of them being done. */
+    public long getStallNs(long nowNs) {
+        return nowNs - lastProgressNs;
+    }
+}

@@ -1,0 +1,237 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.link.Frame;
+import com.lucerna.exchange.operator.link.FrameListener;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.MalformedFrameException;
+import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.InputsDecoder;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
+import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The links of the gateway shards, which carry inputs, reads and witness reports, and of the administrator. */
+public final class OrderPort extends FrameListener {
+    private static final Logger LOG = LoggerFactory.getLogger(OrderPort.class);
+
+    private final OperatorSpec spec;
+    private final RaftNode raft;
+    private final Sequencer sequencer;
+    private final LongConsumer abortRequestHandler;
+    private final Shard[] shards;
+    private final @Nullable Shard[] shardsById;
+    private final InputValidator validator = new InputValidator();
+    private final FrameWriter writer = new FrameWriter();
+    private final OperatorStatusEncoder statusEncoder = new OperatorStatusEncoder();
+    private final InputsDecoder inputsDecoder = new InputsDecoder();
+    private final LinkQueryDecoder queryDecoder = new LinkQueryDecoder();
+    private final ShardHelloDecoder helloDecoder = new ShardHelloDecoder();
+    private ServingStatus status;
+    private long verifiedPosition;
+    private long nextStatusNs;
+    private boolean isReadingPaused;
+
+    public OrderPort(
+            OperatorSpec spec, RaftNode raft, Sequencer sequencer, LongConsumer abortRequestHandler, long nowNs) {
+        this.spec = spec;
+        this.raft = raft;
+        this.sequencer = sequencer;
+        this.abortRequestHandler = abortRequestHandler;
+        List<Integer> shardIds = spec.listShardIds();
+        shards = shardIds.stream().map(Shard::new).toArray(Shard[]::new);
+        shardsById = new Shard[shardIds.getLast() + 1];
+        for (Shard shard : shards) {
+            shardsById[shard.id] = shard;
+        }
+        status = ServingStatus.createInitial(spec.getGeneration());
+        nextStatusNs = nowNs;
+    }
+
+    public void startListening(Network network) {
+        var own = spec.getOwnConfig();
+        network.listen(new InetSocketAddress(own.host(), own.orderPort()), LinkKind.INTERNAL, this);
+    }
+
+    /** Sends the status to every shard if it changed or is due, and with it checks the shards' links. */
+    public void publishStatus(ServingStatus latest, long latestPosition, long nowNs) {
+        verifiedPosition = latestPosition;
+        if (isReadingPaused != sequencer.isInputQueueFull()) {
+            isReadingPaused = !isReadingPaused;
+            for (Shard shard : shards) {
+                if (shard.link != null) {
+                    shard.link.setReadEnabled(!isReadingPaused);
+                }
+            }
+        }
+        if (latest.equals(status) && nowNs - nextStatusNs < 0) {
+            return;
+        }
+        boolean hasPaused = nowNs - nextStatusNs > 10 * ServingStatus.INTERVAL_NS;
+        boolean isNewLeader = latest.role() != status.role();
+        status = latest;
+        nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
+        for (Shard shard : shards) {
+            // A shard is not to blame for the time in which this operator did not listen.
+            shard.isHeard |= hasPaused || isReadingPaused || isNewLeader || !sequencer.isAccepting();
+            checkShard(shard, nowNs);
+            if (shard.link != null) {
+                sendStatus(shard.link);
+            }
+        }
+    }
+
+    private void checkShard(Shard shard, long nowNs) {
+        if (shard.isHeard) {
+            shard.isHeard = false;
+            shard.isLossLogged = false;
+            shard.lastHeardNs = nowNs;
+        } else if (!shard.isLossLogged
+                && nowNs - shard.lastHeardNs
+                        > TimeUnit.MILLISECONDS.toNanos(spec.settings().shardTimeoutMs())) {
+            LOG.warn("Disconnecting the sessions of the silent gateway shardId={}", shard.id);
+            shard.isLossLogged = true;
+            shard.closeLink();
+            sequencer.offerShardLoss(shard.id);
+        }
+        if (shard.link != null && shard.link.getQueuedBytes() > spec.settings().maxLinkQueueBytes()) {
+            LOG.warn("Closing the link of gateway shardId={}, which does not read its outputs", shard.id);
+            shard.closeLink();
+        }
+    }
+
+    private void sendStatus(Link link) {
+        writer.send(link, status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLogTimeMs()));
+    }
+
+    /** Asks every connected shard to adopt {@code term} and report what it has released. */
+    public void queryWitnesses(long term) {
+        WitnessRequestEncoder request = writer.begin(new WitnessRequestEncoder())
+                .generation(spec.getGeneration())
+                .term(term);
+        for (Shard shard : shards) {
+            if (shard.link != null) {
+                writer.send(shard.link, request);
+            }
+        }
+    }
+
+    public void flushLinks() {
+        for (Shard shard : shards) {
+            if (shard.link != null) {
+                shard.link.flush();
+            }
+        }
+    }
+
+    public int getConnectedShardCount() {
+        int connectedCount = 0;
+        for (Shard shard : shards) {
+            connectedCount += shard.link == null ? 0 : 1;
+        }
+        return connectedCount;
+    }
+
+    Shard[] getShards() {
+        return shards;
+    }
+
+    /** Returns the shard with this id, if it is configured. */
+    @Nullable
+    Shard findShard(int shardId) {
+        return shardId >= 0 && shardId < shardsById.length ? shardsById[shardId] : null;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        PeerIdentity.Role role = link.getPeer().role();
+        if (role != PeerIdentity.Role.GATEWAY && role != PeerIdentity.Role.ADMINISTRATOR) {
+            rejectLink(link, "only gateways and the administrator may use the order port");
+        }
+    }
+
+    @Override
+    protected void handleFrame(Link link, Frame frame) {
+        if (link.getAttachment() instanceof Shard shard) {
+            if (link.equals(shard.link)) {
+                handleShardFrame(shard, link, frame);
+            }
+        } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
+                && frame.getTemplateId() == AbortRequestDecoder.TEMPLATE_ID) {
+            abortRequestHandler.accept(frame.decode(new AbortRequestDecoder()).announcementId());
+            sendStatus(link);
+            link.flush();
+        } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
+                && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
+            attachShard(link, frame.decode(helloDecoder).shardId());
+        } else {
+            throw frame.createUnexpectedError();
+        }
+    }
+
+    private void attachShard(Link link, int shardId) {
+        Shard shard = findShard(shardId);
+        if (shard == null
+                || shardId / Limits.MAX_SHARDS_PER_GATEWAY != link.getPeer().id()) {
+            throw new MalformedFrameException("shardId=" + shardId + " is not configured for this gateway");
+        }
+        shard.closeLink();
+        shard.link = link;
+        shard.isHeard = true;
+        link.setAttachment(shard);
+        link.setReadEnabled(!isReadingPaused);
+        sendStatus(link);
+    }
+
+    private void handleShardFrame(Shard shard, Link link, Frame frame) {
+        shard.isHeard = true;
+        switch (frame.getTemplateId()) {
+            case InputsDecoder.TEMPLATE_ID -> {
+                InputsDecoder inputs = frame.decode(inputsDecoder);
+                int length = frame.getDataLength(Integer.BYTES);
+                int offset = frame.getDataOffset(Integer.BYTES);
+                validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
+                if (inputs.generation() == spec.getGeneration()) {
+                    sequencer.offerInputs(inputs.term(), frame.getBuffer(), offset, length);
+                }
+            }
+            case LinkQueryDecoder.TEMPLATE_ID -> {
+                if (!sequencer.offerRead(link, frame.decode(queryDecoder), frame)) {
+                    writer.sendEmptyReply(link, queryDecoder.readId());
+                }
+            }
+            case WitnessReplyDecoder.TEMPLATE_ID -> {
+                WitnessReplyDecoder reply = frame.decode(new WitnessReplyDecoder());
+                if (reply.generation() == spec.getGeneration()) {
+                    raft.onWitnessReport(shard.id, reply.term(), reply.releasedTerm(), reply.releasedLogIndex());
+                }
+            }
+            case ShardHelloDecoder.TEMPLATE_ID -> {}
+            default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.getAttachment() instanceof Shard shard && link.equals(shard.link)) {
+            LOG.info("Gateway shardId={} disconnected: {}", shard.id, reason);
+            shard.link = null;
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.execution.Slot;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.Watermark;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.OutputRecord;
+import org.agrona.DirectBuffer;
+
+/**
+ * The only path by which outputs leave the pipeline: up to the verified index, results and replies go to the gateways
+ * of the leader that logged them, and slots pass on to the feed agent.
+ */
+public final class OutputReleaser {
+    /** The feed agent polls every millisecond; a system call to wake it is worth while only for a backlog. */
+    private static final int FEED_WAKE_BACKLOG = 32;
+
+    private final RaftNode raft;
+    private final Replica replica;
+    private final Pipeline pipeline;
+    private final OrderPort port;
+    private final Runnable wakeFeed;
+    private final Watermark watermark;
+    private final FrameWriter writer = new FrameWriter();
+    private final LogEntry entry = new LogEntry();
+    private long position;
+    private long timeMs;
+
+    public OutputReleaser(
+            int generation, RaftNode raft, Replica replica, Pipeline pipeline, OrderPort port, Runnable wakeFeed) {
+        this.raft = raft;
+        this.replica = replica;
+        this.pipeline = pipeline;
+        this.port = port;
+        this.wakeFeed = wakeFeed;
+        watermark = new Watermark(generation);
+    }
+
+    /** Releases or discards the slots that can leave, and returns their count. */
+    public int releaseOutputs() {
+        watermark.setEntry(replica.getVerifiedTerm(), replica.getVerifiedIndex());
+        int slotCount = 0;
+        for (Slot slot; (slot = pipeline.peekUnreleased()) != null; slotCount++) {
+            boolean isReleasable = replica.isCurrentSlot(pipeline.getReleasedCount()) && slot.kind != Slot.Kind.LOAD;
+            slot.isVerified = isReleasable && slot.index <= watermark.getIndex();
+            // A replay cannot be verified before its end, so its oldest outputs must make room.
+            if (isReleasable && !slot.isVerified && !pipeline.isUnreleasedBacklogFull()) {
+                break;
+            }
+            slot.verifiedTerm = watermark.getTerm();
+            slot.verifiedIndex = watermark.getIndex();
+            answerGateways(slot);
+            pipeline.markReleased(slot);
+        }
+        if (slotCount > 0) {
+            for (Shard shard : port.getShards()) {
+                sendOutputs(shard);
+            }
+            if (pipeline.getReleasedCount() - pipeline.getPublishedCount() > FEED_WAKE_BACKLOG) {
+                wakeFeed.run();
+            }
+        }
+        return slotCount;
+    }
+
+    private void answerGateways(Slot slot) {
+        boolean isOwnTerm = raft.getRole() == RaftRole.LEADER && slot.term == raft.getTerm();
+        if (slot.queryLink != null) {
+            if (slot.isVerified && isOwnTerm && slot.queryLink.getAttachment() instanceof Shard shard) {
+                sendOutputs(shard);
+                writer.sendReply(
+                        slot.queryLink, slot.readId, slot.position, watermark, slot.getInput(), slot.inputLength);
+            } else {
+                writer.sendEmptyReply(slot.queryLink, slot.readId);
+            }
+        } else if (isOwnTerm && slot.getOutput().getLength() > 0 && !isImported(slot)) {
+            if (slot.isVerified) {
+                routeOutputs(slot);
+            } else {
+                closeShardLinks();
+            }
+        }
+    }
+
+    private boolean isImported(Slot slot) {
+        return entry.wrap(slot.getInput(), 0, slot.inputLength).getGeneration() != watermark.getGeneration();
+    }
+
+    private void routeOutputs(Slot slot) {
+        position = slot.position;
+        timeMs = slot.timeMs;
+        DirectBuffer outputs = slot.getOutput().getBuffer();
+        int endOffset = slot.getOutput().getLength();
+        for (int offset = 0, length; offset < endOffset; offset += length) {
+            length = OutputRecord.getRecordLength(outputs, offset);
+            if (OutputRecord.getRoute(outputs, offset) != OutputRecord.ROUTE_GATEWAY) {
+                continue;
+            }
+            Shard shard = port.findShard(OutputRecord.getKey(outputs, offset));
+            if (shard != null && shard.link != null) {
+                shard.outputs.appendBytes(outputs, offset, length);
+                if (shard.outputs.isFull()) {
+                    sendOutputs(shard);
+                }
+            }
+        }
+    }
+
+    private void sendOutputs(Shard shard) {
+        if (shard.link != null && !shard.outputs.isEmpty()) {
+            shard.outputs
+                    .getEncoder()
+                    .generation(watermark.getGeneration())
+                    .term(watermark.getTerm())
+                    .logIndex(watermark.getIndex())
+                    .position(position)
+                    .timeMs(timeMs);
+            shard.outputs.sendFrame(shard.link);
+        }
+    }
+
+    /** Results were discarded. A shard that reconnects resends its requests, and the engine repeats the results. */
+    private void closeShardLinks() {
+        for (Shard shard : port.getShards()) {
+            sendOutputs(shard);
+            shard.closeLink();
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.link.Frame;
+import com.lucerna.exchange.operator.replica.EngineOutlook;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.service.RegistryFeed;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
+import com.lucerna.exchange.transport.Link;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+
+/** On the active leader, forms batches from whatever waits, and decides how much more it admits. */
+public final class Sequencer {
+    /** Keeps log time, and with it the lag that followers report, current in an idle exchange. */
+    private static final long IDLE_BATCH_INTERVAL_MS = 500;
+    /** Blue measures green's lag in log time, which must therefore advance while a handoff is announced. */
+    private static final long ANNOUNCED_BATCH_INTERVAL_MS = 5;
+
+    private static final int MAX_OUTSTANDING_EMPTY_BATCHES = 8;
+    private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private final OperatorSettings settings;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final LogAppender appender;
+    private final LogClock clock;
+    private final EpochEnder epochEnder;
+    private final RegistryFeed registry;
+    private final LogSpace logSpace;
+    private final InputQueue inputs;
+    private final ReadQueue reads;
+    private final MessageListWriter ownInputs = new MessageListWriter();
+    private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
+    private boolean isAccepting;
+    private long acceptingTerm;
+    private long queuedDepositNumber;
+
+    public Sequencer(
+            OperatorSettings settings,
+            RaftNode raft,
+            Replica replica,
+            LogAppender appender,
+            LogClock clock,
+            EpochEnder epochEnder,
+            RegistryFeed registry,
+            LogSpace logSpace) {
+        this.settings = settings;
+        this.raft = raft;
+        this.replica = replica;
+        this.appender = appender;
+        this.clock = clock;
+        this.epochEnder = epochEnder;
+        this.registry = registry;
+        this.logSpace = logSpace;
+        inputs = new InputQueue(settings.maxBatchBytes());
+        reads = new ReadQueue(settings.pipelineSlotCount());
+    }
+
+    /**
+     * Starts or stops accepting inputs, and drops those queued if it stops. The caller then reports the change to the
+     * gateways, which resend. Call it once in a duty cycle, so that every stop is reported.
+     */
+    public void updateAcceptance() {
+        if (isAccepting && (!canAppendBatches() || raft.getTerm() != acceptingTerm)) {
+            isAccepting = false;
+            inputs.clear();
+            reads.refuseReads();
+            registry.setDepositCursor(-1);
+        } else if (!isAccepting && canAppendBatches() && replica.getVerifiedIndex() >= raft.getTermStartIndex()) {
+            isAccepting = true;
+            acceptingTerm = raft.getTerm();
+            queuedDepositNumber = 0;
+        }
+    }
+
+    private boolean canAppendBatches() {
+        return appender.isActiveLeader() && appender.getProjectedState().getPhase() != HandoffPhase.SEALED;
+    }
+
+    public boolean isAccepting() {
+        return isAccepting;
+    }
+
+    /** Queues a checked message list that a gateway addressed to the leader of {@code term}, or drops it. */
+    void offerInputs(long term, DirectBuffer buffer, int offset, int length) {
+        if (isAccepting && term == acceptingTerm) {
+            inputs.addInputs(buffer, offset, length);
+        }
+    }
+
+    /** Returns false if the read cannot be answered here. */
+    boolean offerRead(Link link, LinkQueryDecoder request, Frame frame) {
+        return isAccepting && reads.addRead(link, request, frame, inputs.getAddedBytes());
+    }
+
+    void offerShardLoss(int shardId) {
+        ownInputs.end(ownInputs.begin(new ShardLostInputEncoder()).shardId(shardId));
+        queueOwnInputs();
+    }
+
+    /** Appends the entries that are due, and returns their count. */
+    public int appendEntries() {
+        if (!isAccepting || !canAppendBatches() || raft.getTerm() != acceptingTerm) {
+            return 0;
+        }
+        ClusterState state = appender.getProjectedState();
+        long timeMs = clock.getLogTimeMs(state.getTimeMs());
+        if (state.getTimeMs() > 0 && timeMs >= replica.getOutlook().getNextEpochEndMs(state.getTimeMs())) {
+            return epochEnder.endEpoch(timeMs) ? 1 : 0;
+        }
+        if (logSpace.isExhausted()) {
+            return 0;
+        }
+        queueDeposits();
+        int entryCount = 0;
+        while (isBatchDue(state, timeMs)
+                && appender.hasCapacity()
+                && appender.getOutstandingBytes() < settings.maxUnverifiedBytes()
+                && inputs.appendBatch(appender, timeMs)) {
+            reads.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes());
+            entryCount++;
+        }
+        return entryCount;
+    }
+
+    private boolean isBatchDue(ClusterState state, long timeMs) {
+        if (inputs.getQueuedBytes() > 0 || reads.needsEntry()) {
+            return true;
+        }
+        EngineOutlook outlook = replica.getOutlook();
+        long intervalMs =
+                state.getPhase() == HandoffPhase.ANNOUNCED ? ANNOUNCED_BATCH_INTERVAL_MS : IDLE_BATCH_INTERVAL_MS;
+        boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
+                && (state.getTimeMs() < outlook.getNextDeadlineMs() || appender.getOutstandingCount() == 0);
+        return appender.getOutstandingCount() < MAX_OUTSTANDING_EMPTY_BATCHES
+                && (outlook.hasPendingWork() || isTimerDue || timeMs - state.getTimeMs() >= intervalMs);
+    }
+
+    private void queueDeposits() {
+        long creditedNumber = replica.getOutlook().getDepositCursor();
+        registry.setDepositCursor(creditedNumber);
+        queuedDepositNumber = Math.max(queuedDepositNumber, creditedNumber);
+        List<RegistryFeed.Deposit> deposits = registry.getDeposits();
+        if (deposits.isEmpty() || deposits.getLast().number() <= queuedDepositNumber) {
+            return;
+        }
+        for (RegistryFeed.Deposit deposit : deposits) {
+            if (deposit.number() == queuedDepositNumber + 1) {
+                ownInputs.end(ownInputs
+                        .begin(depositEncoder)
+                        .depositNumber(++queuedDepositNumber)
+                        .accountId(deposit.accountId())
+                        .amount(deposit.amount()));
+            }
+        }
+        queueOwnInputs();
+    }
+
+    private void queueOwnInputs() {
+        inputs.addInputs(ownInputs.getBuffer(), 0, ownInputs.getLength());
+        ownInputs.clear();
+    }
+
+    /** Submits the reads whose entries are committed, and returns their count. */
+    public int submitReads(Pipeline pipeline) {
+        return isAccepting && replica.isLoaded()
+                ? reads.submitReads(pipeline, replica.getSubmittedIndex(), acceptingTerm)
+                : 0;
+    }
+
+    /** Returns what gateways may admit, from the backlog, the progress of verification and the space in the log. */
+    public Admission getAdmission(long nowNs) {
+        if (!isAccepting) {
+            return Admission.ALL;
+        }
+        long backlogBytes = appender.getOutstandingBytes() + inputs.getQueuedBytes();
+        if (backlogBytes >= settings.maxUnverifiedBytes()
+                || appender.getStallNs(nowNs) > MAX_STALL_NS
+                || logSpace.isClosedToRequests()) {
+            return Admission.NONE;
+        }
+        return backlogBytes >= settings.maxUnverifiedBytes() / 4 || logSpace.isClosedToNewOrders()
+                ? Admission.RISK_REDUCING_ONLY
+                : Admission.ALL;
+    }
+
+    /** Returns whether the gateways' links must not be read, because they send more than was admitted. */
+    boolean isInputQueueFull() {
+        return inputs.getQueuedBytes() >= settings.maxUnverifiedBytes();
+    }
+
+    /** Returns the log time that an entry would get now. */
+    long getLogTimeMs() {
+        ClusterState state = isAccepting ? appender.getProjectedState() : replica.getCommittedState();
+        return clock.getLogTimeMs(state.getTimeMs());
+    }
+}

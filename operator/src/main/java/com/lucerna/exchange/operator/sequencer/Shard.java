@@ -1,0 +1,32 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.operator.link.DataFrameBuilder;
+import com.lucerna.exchange.protocol.sbe.OutputsEncoder;
+import com.lucerna.exchange.transport.Link;
+import org.jspecify.annotations.Nullable;
+
+/** One configured gateway shard, as the order port sees it. */
+final class Shard {
+    final int id;
+    final DataFrameBuilder<OutputsEncoder> outputs = new DataFrameBuilder<>(new OutputsEncoder());
+
+    @Nullable
+    Link link;
+
+    /** Set by each frame, and cleared by the periodic check for silence. */
+    boolean isHeard;
+
+    long lastHeardNs;
+    boolean isLossLogged;
+
+    Shard(int id) {
+        this.id = id;
+    }
+
+    void closeLink() {
+        if (link != null) {
+            link.close();
+            link = null;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package com.lucerna.exchange.operator.settings;
+
+import static com.lucerna.exchange.config.ConfigChecks.checkRange;
+
+/**
+ * The tunable settings of an operator: the {@code [operator]} table of {@code settings.toml}.
+ *
+ * @param pipelineSlotCount a power of two: the entries and reads between commit and publication
+ * @param hashHistoryCount a power of two: the recent output hashes kept for verification and export
+ * @param feedHistoryBytes the stream records kept for resuming subscribers
+ * @param maxReplayRecordCount the longest replay of one stream; a longer one is answered with a gap
+ * @param maxBatchBytes the input bytes after which a log entry is closed
+ * @param maxUnverifiedBytes the input backlog at which all requests are refused; at a quarter, new orders are
+ * @param maxLinkQueueBytes the unsent bytes at which a link is closed
+ * @param importWindowBytes the entry bytes in transit from the source cluster
+ * @param shardTimeoutMs the silence of a gateway shard after which its sessions are disconnected
+ * @param hashTieTimeoutMs how long disagreeing operators wait for a majority before they all restore a snapshot
+ * @param outvoteRetryMs how long an operator that diverged again on replay waits for a later snapshot
+ * @param handoffTimeoutMs the time from SEAL to ABORT if the new cluster does not report
+ * @param handoffMaxLagMs the lag above which the new cluster is not ready
+ * @param warmUpMs the longest time that a starting operator spends compiling its order path on synthetic load
+ */
+public record OperatorSettings(
+        int pipelineSlotCount,
+        int hashHistoryCount,
+        int feedHistoryBytes,
+        int maxReplayRecordCount,
+        int maxBatchBytes,
+        int maxUnverifiedBytes,
+        int maxLinkQueueBytes,
+        int importWindowBytes,
+        int shardTimeoutMs,
+        int hashTieTimeoutMs,
+        int outvoteRetryMs,
+        int handoffTimeoutMs,
+        int handoffMaxLagMs,
+        int warmUpMs) {
+    public static final OperatorSettings DEFAULT = new OperatorSettings(
+            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 5000, 3000, 60_000, 250, 50,
+            3000);
+
+    /** The default timeouts with small buffers, for many operators in one process. */
+    public static final OperatorSettings SMALL = new OperatorSettings(
+            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 5000, 3000, 10_000, 250, 50, 0);
+
+    public OperatorSettings {
+        checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64);
+        checkPowerOfTwo("hash_history_count", hashHistoryCount, pipelineSlotCount);
+        checkPowerOfTwo("feed_history_bytes", feedHistoryBytes, 64 << 10);
+        checkRange("max_replay_record_count", maxReplayRecordCount, 1, 1 << 24);
+        checkRange("max_batch_bytes", maxBatchBytes, 1, 512 << 10);
+        checkRange("max_unverified_bytes", maxUnverifiedBytes, 64 << 10, 256 << 20);
+        checkRange("max_link_queue_bytes", maxLinkQueueBytes, 1 << 20, 1 << 30);
+        checkRange("import_window_bytes", importWindowBytes, 1 << 10, maxLinkQueueBytes / 2);
+        checkRange("shard_timeout_ms", shardTimeoutMs, 2000, 3_600_000);
+        checkRange("hash_tie_timeout_ms", hashTieTimeoutMs, 1, 3_600_000);
+        checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
+        checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, 500);
+        checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
+        checkRange("warm_up_ms", warmUpMs, 0, 60_000);
+    }
+
+    private static void checkPowerOfTwo(String name, int value, int minimum) {
+        checkRange(name, value, minimum, 1 << 30);
+        if (Integer.bitCount(value) != 1) {
+            throw new IllegalArgumentException(name + "=" + value + " is not a power of two");
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package com.lucerna.exchange.operator.settings;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
+import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operator and the configuration around it.
+ *
+ * @param sourceCluster the cluster that this one takes over from; null for the first cluster
+ */
+public record OperatorSpec(
+        ExchangeConfig exchange,
+        ClusterConfig cluster,
+        @Nullable ClusterConfig sourceCluster,
+        int operatorId,
+        OperatorSettings settings) {
+    public OperatorSpec {
+        cluster.getOperator(operatorId);
+        if (!RulesVersion.isSupported(cluster.rulesVersion())) {
+            throw new UserInputException("this release runs rules versions " + RulesVersion.PREVIOUS + " and "
+                    + RulesVersion.CURRENT + ", not rules_version=" + cluster.rulesVersion());
+        }
+    }
+
+    public int getGeneration() {
+        return cluster.generation();
+    }
+
+    public int getOperatorCount() {
+        return cluster.operators().size();
+    }
+
+    public int getMajorityCount() {
+        return getOperatorCount() / 2 + 1;
+    }
+
+    public OperatorConfig getOwnConfig() {
+        return cluster.getOperator(operatorId);
+    }
+
+    /** Returns the id of every gateway shard, in ascending order. */
+    public List<Integer> listShardIds() {
+        List<Integer> shardIds = new ArrayList<>();
+        for (int gatewayIndex = 0; gatewayIndex < exchange.gateways().size(); gatewayIndex++) {
+            for (int i = 0; i < exchange.getGateway(gatewayIndex).shardCount(); i++) {
+                shardIds.add(gatewayIndex * Limits.MAX_SHARDS_PER_GATEWAY + i);
+            }
+        }
+        return shardIds;
+    }
+
+    public Genesis createGenesis() {
+        return new Genesis(
+                exchange.exchangeId(), HexFormat.of().parseHex(exchange.adminPublicKey()), exchange.epochLengthMs());
+    }
+
+    /** Returns the value of {@link HandoffPlan#membershipDigest} in an announcement of this cluster. */
+    public String digestMembership() {
+        return HandoffPlan.digestMembership(cluster.operators().stream()
+                .map(operator -> HexFormat.of().parseHex(operator.publicKey()))
+                .toList());
+    }
+
+    /** Returns the silence after which a link to another operator is closed and opened again. */
+    public long getLinkTimeoutMs() {
+        return 500 + 5L * cluster.electionTimeoutMs();
+    }
+}
