@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.driver;
 
+import java.util.stream.Stream;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
@@ -66,6 +67,11 @@ public final class ExchangeDriver implements AutoCloseable {
         return timeMs;
     }
 
+    /** Sets the log time of the following batches. */
+    public void setTimeMs(long timeMs) {
+        this.timeMs = timeMs;
+    }
+
     /** Returns the outputs since the previous call. */
     public List<Output> takeOutputs() {
         List<Output> takenOutputs = List.copyOf(outputs);
@@ -83,13 +89,19 @@ public final class ExchangeDriver implements AutoCloseable {
         return login;
     }
 
-    /** Funds the account, and logs in a key with the same id and {@link #TRADER_SCOPES}. */
     public void createTrader(int accountId, long cash) {
-        administerExchange(
-                Commands.encodeSetAccount(accountId, 0, 0),
-                Commands.encodeIssueKey(accountId, accountId, TRADER_SCOPES));
-        depositCash(accountId, cash);
-        logInKey(accountId, false);
+        createTraders(List.of(accountId), cash);
+    }
+
+    /** Funds at most 1,500 accounts, and logs in for each a key with the same id and {@link #TRADER_SCOPES}. */
+    public void createTraders(List<Integer> accountIds, long cash) {
+        administerExchange(accountIds.stream()
+                .flatMap(id -> Stream.of(Commands.encodeSetAccount(id, 0, 0), Commands.encodeIssueKey(id, id, TRADER_SCOPES)))
+                .toArray(EncodedMessage[]::new));
+        List<Output> batchOutputs = executeInputs(accountIds.stream()
+                .flatMap(id -> Stream.of(Inputs.encodeDeposit(++depositNumber, id, cash), Inputs.encodeLogin(id, 0, false, 1, id)))
+                .toArray(EncodedMessage[]::new));
+        Output.selectMessages(batchOutputs, LoginOutputDecoder.class).forEach(login -> logins.put(login.accountId(), login));
     }
 
     public void depositCash(int accountId, long amount) {

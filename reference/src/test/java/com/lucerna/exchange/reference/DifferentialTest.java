@@ -1,0 +1,72 @@
+package com.lucerna.exchange.reference;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import java.util.HashSet;
+import com.lucerna.exchange.protocol.sbe.IgnoreReason;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Optional;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.reference.model.ReferenceEngine;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import static org.assertj.core.api.Assertions.assertThat;
+/**
+ * Compares the engines on seeded random histories. The system properties {@code firstSeed} and {@code seedCount} select
+ * other seeds.
+ */
+final class DifferentialTest {
+    private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("seedCount", 100);
+    private static final int BATCH_COUNT = 400;
+    private static final int REPORTED_FAILURE_COUNT = 5;
+
+    @Test
+    void productionMatchesReferenceAndRestoredTwin() {
+        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .mapToObj(DifferentialTest::findFailure)
+                .flatMap(Optional::stream)
+                .toList();
+        if (!failures.isEmpty()) {
+            var summary = new AssertionError("failedSeedCount=" + failures.size() + " of seedCount=" + SEED_COUNT);
+            failures.stream().limit(REPORTED_FAILURE_COUNT).forEach(summary::addSuppressed);
+            throw summary;
+        }
+    }
+
+    /** Guards the generator: the comparison proves nothing about outcomes that no history reaches. */
+    @Test
+    void historiesReachEveryOutcome() {
+        Set<Object> coverage = ConcurrentHashMap.newKeySet();
+        LongStream.rangeClosed(1, 60).parallel().forEach(seed -> new RandomHistory(
+                seed, new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER), coverage).runBatches(BATCH_COUNT));
+
+        List<Object> expected = Stream.<Enum<?>[]>of(ResultCode.values(), OrderReason.values(), FillKind.values(), BalanceReason.values(), SessionEndReason.values(), IgnoreReason.values())
+                .flatMap(Arrays::stream)
+                .filter(value -> !value.name().equals("NULL_VAL"))
+                .collect(Collectors.toCollection(ArrayList::new));
+        // LimitsTest covers these, which need hundreds or thousands of commands of one kind.
+        expected.removeAll(List.of(IgnoreReason.WINDOW_FULL, OrderReason.MATCH_LIMIT));
+        assertThat(coverage).containsAll(expected);
+    }
+
+    private static Optional<AssertionError> findFailure(long seed) {
+        try (var executor = new ComparingExecutor(/* restoreIntervalBatches= */ 5 + (int) (seed % 40))) {
+            new RandomHistory(seed, new StreamAuditor(executor), new HashSet<>()).runBatches(BATCH_COUNT);
+            executor.compareFrozenState();
+            return Optional.empty();
+        } catch (AssertionError | RuntimeException failure) {
+            return Optional.of(new AssertionError("seed=" + seed + " failed", failure));
+        }
+    }
+}
