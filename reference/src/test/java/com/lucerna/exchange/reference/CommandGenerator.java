@@ -1,18 +1,19 @@
 package com.lucerna.exchange.reference;
 
-import java.util.ArrayList;
-import com.lucerna.exchange.reference.driver.Commands;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
-import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Draws market parameters, prices and commands, at a scale at which margin limits and liquidations are common. */
 final class CommandGenerator {
     /** A market with the generator's own price path. */
@@ -39,6 +40,8 @@ final class CommandGenerator {
     private final long typicalNotional;
     private final double volatility;
     private final double spread;
+    private final double passiveOffset;
+    private final double cashScale;
     private final double clientIdProbability;
     private final double reduceOnlyProbability;
 
@@ -46,7 +49,9 @@ final class CommandGenerator {
         this.draws = draws;
         typicalNotional = draws.pickOne(300L, 50_000L, 1_000_000_000L, 1_000_000_000L, 1L << 44, 1L << 49);
         volatility = draws.pickOne(0.002, 0.01, 0.03);
-        spread = draws.pickOne(0.003, 0.01, 0.04);
+        spread = draws.pickOne(0.001, 0.003, 0.01, 0.03);
+        passiveOffset = draws.pickOne(-0.3, 0.1, 0.5);
+        cashScale = draws.pickOne(0.3, 0.5, 1.0, 3.0);
         clientIdProbability = draws.pickOne(0.0, 0.2, 0.6);
         reduceOnlyProbability = draws.pickOne(0.05, 0.15, 0.4);
         int marketId = 0;
@@ -54,12 +59,16 @@ final class CommandGenerator {
             marketId += draws.pickOne(1, 1, 51);
             long priceTicks = Math.min(typicalNotional / 10, draws.pickOne(12L, 400L, 10_000L, 60_001L, 700_000_000L));
             long lots = Math.clamp(typicalNotional / priceTicks, 1, draws.pickOne(3, 20, 1000, 100_000_000));
-            markets.add(new SimulatedMarket(marketId, Math.max(1, typicalNotional / priceTicks / lots), priceTicks, lots));
+            markets.add(
+                    new SimulatedMarket(marketId, Math.max(1, typicalNotional / priceTicks / lots), priceTicks, lots));
         }
     }
 
     long drawCashAmount() {
-        return draws.distortValue(Math.max(1, (long) (typicalNotional * draws.pickOne(0.05, 0.2, 0.2, 0.5, 1.0, 3.0, 20.0)) + draws.drawInt(0, 9)));
+        return draws.distortValue(Math.max(
+                1,
+                (long) (typicalNotional * cashScale * draws.pickOne(0.05, 0.2, 0.4, 0.7, 1.0, 3.0))
+                        + draws.drawInt(0, 9)));
     }
 
     long getAmpleCash() {
@@ -67,7 +76,9 @@ final class CommandGenerator {
     }
 
     List<EncodedMessage> drawListings() {
-        return markets.stream().map(market -> drawParameters(market).encodeCommand()).toList();
+        return markets.stream()
+                .map(market -> drawParameters(market).encodeCommand())
+                .toList();
     }
 
     private MarketParameters drawParameters(SimulatedMarket market) {
@@ -75,8 +86,10 @@ final class CommandGenerator {
         parameters.tickSizeNanos = 1_000_000_000_000L;
         parameters.lotSizeNanos = market.unit;
         parameters.maxPriceTicks = market.maxPriceTicks;
-        parameters.maxPositionLots = Math.min(market.maxPositionLots, market.typicalLots * draws.pickOne(5, 1000, 100_000));
-        parameters.maxOrderLots = Math.min(parameters.maxPositionLots, market.typicalLots * draws.pickOne(4, 2000, 2000));
+        parameters.maxPositionLots =
+                Math.min(market.maxPositionLots, market.typicalLots * draws.pickOne(5, 1000, 100_000));
+        parameters.maxOrderLots =
+                Math.min(parameters.maxPositionLots, market.typicalLots * draws.pickOne(4, 2000, 2000));
         parameters.maxOpenInterestLots = market.typicalLots * draws.pickOne(0, 0, 0, 0, 0, 8);
         parameters.takerFeePpm = draws.pickOne(0, 333, 500, 10_000);
         parameters.makerFeePpm = draws.pickOne(0, 101, -parameters.takerFeePpm, -parameters.takerFeePpm / 3, 10_000);
@@ -88,11 +101,13 @@ final class CommandGenerator {
         parameters.indexTimeoutMs = draws.pickOne(0L, 0L, 1500L, 10_000L);
         parameters.impactNotional = typicalNotional * draws.pickOne(0, 1, 5);
         parameters.maxBasisPpm = draws.pickOne(0, 5000, 50_000);
-        parameters.minSourceCount = draws.pickOne(0, 1, 1, 1, 2);
-        parameters.tiers = new ArrayList<>(List.of(new MarketParameters.Tier(0, draws.pickOne(1000, 20_000, 40_000, 100_000, 100_000, 333_333))));
+        parameters.minSourceCount = draws.pickOne(0, 1, 1, 1, 1, 1, 1, 2);
+        parameters.tiers = new ArrayList<>(
+                List.of(new MarketParameters.Tier(0, draws.pickOne(1000, 20_000, 40_000, 100_000, 100_000, 333_333))));
         for (int count = draws.pickOne(0, 0, 1, 3, 7); count > 0; count--) {
             MarketParameters.Tier previous = parameters.tiers.getLast();
-            parameters.tiers.add(new MarketParameters.Tier(previous.minNotional() + draws.drawLong(1, 2 * typicalNotional),
+            parameters.tiers.add(new MarketParameters.Tier(
+                    previous.minNotional() + draws.drawLong(1, 2 * typicalNotional),
                     previous.initialMarginPpm() + draws.drawInt(0, 60_000)));
         }
         return parameters;
@@ -101,7 +116,21 @@ final class CommandGenerator {
     /** Returns a parameter change or a new listing, often with one field at or beyond its limit. */
     EncodedMessage drawMarketChange() {
         MarketParameters parameters = drawParameters(draws.pickElement(markets));
-        long value = draws.pickOne(-1L, 0L, 1L, 16L, 17L, 999L, 10_001L, 50_001L, 1_000_001L, 28_800_001L, 86_400_001L, 1L << 31, (1L << 53) + 1, Long.MAX_VALUE);
+        long value = draws.pickOne(
+                -1L,
+                0L,
+                1L,
+                16L,
+                17L,
+                999L,
+                10_001L,
+                50_001L,
+                1_000_001L,
+                28_800_001L,
+                86_400_001L,
+                1L << 31,
+                (1L << 53) + 1,
+                Long.MAX_VALUE);
         if (draws.drawChance(0.3)) {
             parameters.marketId = draws.pickOne(0, 200, 256, 257);
             parameters.symbol = draws.pickOne("", "M1", "A B", "A\0B", "ABCDEFGHIJKLMNOPQRSTUVWX", "NEW", "NEW");
@@ -139,7 +168,7 @@ final class CommandGenerator {
 
     /** Moves all prices by noise, or rarely by a shared gap. */
     void movePrices() {
-        double gap = draws.drawChance(0.12) ? draws.pickOne(0.5, 0.8, 0.9, 0.95, 1.05, 1.11, 1.25, 2.0) : 1;
+        double gap = draws.drawChance(0.2) ? draws.pickOne(0.5, 0.8, 0.85, 0.9, 0.95, 1.05, 1.11, 1.18, 1.25, 2.0) : 1;
         for (SimulatedMarket market : markets) {
             double factor = (draws.drawChance(0.8) ? gap : 1) * (1 + volatility * draws.drawGaussian());
             market.priceTicks = Math.clamp(Math.round(market.priceTicks * factor), 1, market.maxPriceTicks);
@@ -150,7 +179,9 @@ final class CommandGenerator {
         Map<Integer, Long> prices = new LinkedHashMap<>();
         for (SimulatedMarket market : markets) {
             if (draws.drawChance(0.9)) {
-                prices.put(draws.distortInt(market.id) & 0xFFFF, draws.distortValue(market.priceTicks + draws.pickOne(0, 0, 1, -1)));
+                prices.put(
+                        draws.distortInt(market.id) & 0xFFFF,
+                        draws.distortValue(market.priceTicks + draws.pickOne(0, 0, 1, -1)));
             }
         }
         return Commands.encodePriceReport(prices);
@@ -159,14 +190,28 @@ final class CommandGenerator {
     OrderRequest drawOrder(long nowMs) {
         SimulatedMarket market = draws.pickElement(markets);
         Side side = draws.pickOne(Side.BUY, Side.SELL);
-        var order = new OrderRequest(draws.distortInt(market.id) & 0xFFFF, side, drawLots(market), drawPrice(market, side));
-        order.timeInForce = draws.pickOne(TimeInForce.GTC, TimeInForce.GTC, TimeInForce.GTC, TimeInForce.GTC, TimeInForce.GTC, TimeInForce.GTD, TimeInForce.IOC, TimeInForce.FOK);
-        order.selfTrade = draws.pickOne(SelfTradeMode.CANCEL_MAKER, SelfTradeMode.CANCEL_MAKER, SelfTradeMode.CANCEL_TAKER, SelfTradeMode.CANCEL_BOTH);
+        var order =
+                new OrderRequest(draws.distortInt(market.id) & 0xFFFF, side, drawLots(market), drawPrice(market, side));
+        order.timeInForce = draws.pickOne(
+                TimeInForce.GTC,
+                TimeInForce.GTC,
+                TimeInForce.GTC,
+                TimeInForce.GTC,
+                TimeInForce.GTC,
+                TimeInForce.GTD,
+                TimeInForce.IOC,
+                TimeInForce.FOK);
+        order.selfTrade = draws.pickOne(
+                SelfTradeMode.CANCEL_MAKER,
+                SelfTradeMode.CANCEL_MAKER,
+                SelfTradeMode.CANCEL_TAKER,
+                SelfTradeMode.CANCEL_BOTH);
         order.isPostOnly = draws.drawChance(0.12);
         order.isReduceOnly = draws.drawChance(reduceOnlyProbability);
         order.isMarket = draws.drawChance(0.12);
         order.clientOrderId = draws.drawChance(clientIdProbability) ? drawClientOrderId() : "";
-        order.expireTimeMs = draws.distortValue(order.timeInForce == TimeInForce.GTD ? nowMs + draws.pickOne(0, 1, 500, 500, 3000, 60_000) : 0);
+        order.expireTimeMs = draws.distortValue(
+                order.timeInForce == TimeInForce.GTD ? nowMs + draws.pickOne(0, 1, 500, 500, 3000, 60_000) : 0);
         if (draws.drawChance(0.12)) {
             boolean isAbove = draws.drawChance(0.5);
             order.triggerKind = isAbove ? TriggerKind.MARK_AT_OR_ABOVE : TriggerKind.MARK_AT_OR_BELOW;
@@ -193,9 +238,19 @@ final class CommandGenerator {
     }
 
     EncodedMessage drawAmend(long orderId, String clientOrderId, OrderEventDecoder lastEvent) {
-        SimulatedMarket market = markets.stream().filter(candidate -> candidate.id == lastEvent.marketId()).findAny().orElse(markets.getFirst());
-        long quantityLots = draws.pickOne(0L, lastEvent.quantityLots(), lastEvent.quantityLots() / 2, lastEvent.filledLots(), drawLots(market), drawLots(market));
-        long priceTicks = draws.pickOne(0L, lastEvent.priceTicks(), drawPrice(market, lastEvent.side()), drawPrice(market, lastEvent.side()));
+        SimulatedMarket market = markets.stream()
+                .filter(candidate -> candidate.id == lastEvent.marketId())
+                .findAny()
+                .orElse(markets.getFirst());
+        long quantityLots = draws.pickOne(
+                0L,
+                lastEvent.quantityLots(),
+                lastEvent.quantityLots() / 2,
+                lastEvent.filledLots(),
+                drawLots(market),
+                drawLots(market));
+        long priceTicks = draws.pickOne(
+                0L, lastEvent.priceTicks(), drawPrice(market, lastEvent.side()), drawPrice(market, lastEvent.side()));
         return Commands.encodeAmend(orderId, clientOrderId, quantityLots, priceTicks);
     }
 
@@ -213,7 +268,9 @@ final class CommandGenerator {
 
     /** Returns a price that usually rests on {@code side} and sometimes crosses. */
     private long drawPrice(SimulatedMarket market, Side side) {
-        double distance = Math.max(1.5, market.priceTicks * spread) * (0.4 + draws.drawGaussian()) * draws.pickOne(1, 1, 1, 5);
+        double distance = Math.max(1.5, market.priceTicks * spread)
+                * (passiveOffset + draws.drawGaussian())
+                * draws.pickOne(1, 1, 1, 1, 1, 5, 15);
         return draws.distortValue(market.priceTicks + Math.round(side == Side.BUY ? -distance : distance));
     }
 }

@@ -1,23 +1,25 @@
 package com.lucerna.exchange.reference;
 
-import java.util.Arrays;
-import com.lucerna.exchange.reference.driver.BatchExecutor;
-import java.util.stream.Collectors;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
-import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.engine.FrozenState;
-import java.util.List;
-import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.reference.driver.Output;
-import com.lucerna.exchange.reference.driver.ProductionExecutor;
-import com.lucerna.exchange.reference.model.ReferenceEngine;
-import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.engine.StateChunks;
 import com.lucerna.exchange.engine.StateRecord;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
 import com.lucerna.exchange.reference.driver.TestGenesis;
+import com.lucerna.exchange.reference.model.ReferenceEngine;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * Runs the reference engine, the production engine, and a production twin that keeps restoring from its snapshots, and
  * fails at the first difference between them.
@@ -40,13 +42,19 @@ final class ComparingExecutor implements BatchExecutor {
     public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
         byte[] expected = reference.executeBatch(position, timeMs, inputs);
         for (ProductionExecutor executor : List.of(production, twin)) {
-            String context = (executor == twin ? "restored twin" : "production") + " position=" + position + " timeMs=" + timeMs;
+            String context =
+                    (executor == twin ? "restored twin" : "production") + " position=" + position + " timeMs=" + timeMs;
             byte[] actual = executor.executeBatch(position, timeMs, inputs);
             if (!Arrays.equals(expected, actual)) {
-                throw new AssertionError(context + describeDifference(expected, actual) + "\ninputs:" + describeList(inputs));
+                throw new AssertionError(
+                        context + describeDifference(expected, actual) + "\ninputs:" + describeList(inputs));
             }
-            assertThat(executor.hasPendingWork()).as("hasPendingWork of %s", context).isEqualTo(reference.hasPendingWork());
-            assertThat(executor.getNextDeadlineMs()).as("nextDeadlineMs of %s", context).isEqualTo(reference.getNextDeadlineMs());
+            assertThat(executor.hasPendingWork())
+                    .as("hasPendingWork of %s", context)
+                    .isEqualTo(reference.hasPendingWork());
+            assertThat(executor.getNextDeadlineMs())
+                    .as("nextDeadlineMs of %s", context)
+                    .isEqualTo(reference.getNextDeadlineMs());
         }
         if (position % restoreIntervalBatches == 0) {
             compareFrozenState();
@@ -64,7 +72,9 @@ final class ComparingExecutor implements BatchExecutor {
         List<byte[]> chunks = production.encodeChunks(frozenState);
         frozenState = null;
         if (!Arrays.deepEquals(chunks.toArray(), expectedChunks.toArray())) {
-            assertThat(describeChunks(chunks)).as("records of production and twin").isEqualTo(describeChunks(expectedChunks));
+            assertThat(describeChunks(chunks))
+                    .as("records of production and twin")
+                    .isEqualTo(describeChunks(expectedChunks));
             throw new AssertionError("production and twin have equal records but different chunk bytes");
         }
     }
@@ -90,7 +100,9 @@ final class ComparingExecutor implements BatchExecutor {
     }
 
     private static List<StateRecord> describeChunks(List<byte[]> chunks) {
-        return chunks.stream().flatMap(chunk -> StateChunks.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream()).toList();
+        return chunks.stream()
+                .flatMap(chunk -> StateChunks.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream())
+                .toList();
     }
 
     private static String describeDifference(byte[] expectedRecords, byte[] actualRecords) {
@@ -111,11 +123,16 @@ final class ComparingExecutor implements BatchExecutor {
 
     private static String describeList(byte[] list) {
         var text = new StringBuilder();
-        for (EncodedMessage message : EncodedMessage.splitList(list).orElse(List.of()).stream().limit(12).toList()) {
+        for (EncodedMessage message : EncodedMessage.splitList(list).orElse(List.of()).stream()
+                .limit(12)
+                .toList()) {
             text.append("\n  ").append(message);
-            int listOffset = Messages.HEADER_BYTES + RequestsInputDecoder.BLOCK_LENGTH + RequestsInputDecoder.commandsHeaderLength();
+            int listOffset = Messages.HEADER_BYTES
+                    + RequestsInputDecoder.BLOCK_LENGTH
+                    + RequestsInputDecoder.commandsHeaderLength();
             if (message.createDecoder() instanceof RequestsInputDecoder && message.getLength() > listOffset) {
-                text.append(describeList(Arrays.copyOfRange(message.toByteArray(), listOffset, message.getLength())).replace("\n", "\n  "));
+                text.append(describeList(Arrays.copyOfRange(message.toByteArray(), listOffset, message.getLength()))
+                        .replace("\n", "\n  "));
             }
         }
         return text.toString();

@@ -1,25 +1,27 @@
 package com.lucerna.exchange.reference;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
 import com.lucerna.exchange.protocol.sbe.FillKind;
-import java.util.HashSet;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.reference.model.ReferenceEngine;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import com.lucerna.exchange.reference.model.ReferenceEngine;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import com.lucerna.exchange.reference.driver.TestGenesis;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * Compares the engines on seeded random histories. The system properties {@code firstSeed} and {@code seedCount} select
  * other seeds.
@@ -48,12 +50,21 @@ final class DifferentialTest {
     @Test
     void historiesReachEveryOutcome() {
         Set<Object> coverage = ConcurrentHashMap.newKeySet();
-        LongStream.rangeClosed(1, 60).parallel().forEach(seed -> new RandomHistory(
-                seed, new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER), coverage).runBatches(BATCH_COUNT));
+        LongStream.rangeClosed(1, 60)
+                .parallel()
+                .forEach(seed -> new RandomHistory(
+                                seed, new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER), coverage)
+                        .runBatches(BATCH_COUNT));
 
-        List<Object> expected = Stream.<Enum<?>[]>of(ResultCode.values(), OrderReason.values(), FillKind.values(), BalanceReason.values(), SessionEndReason.values(), IgnoreReason.values())
+        List<Object> expected = Stream.<Enum<?>[]>of(
+                        ResultCode.values(),
+                        OrderReason.values(),
+                        FillKind.values(),
+                        BalanceReason.values(),
+                        SessionEndReason.values(),
+                        IgnoreReason.values())
                 .flatMap(Arrays::stream)
-                .filter(value -> !value.name().equals("NULL_VAL"))
+                .filter(value -> !Set.of("NULL_VAL", "SBE_UNKNOWN").contains(value.name()))
                 .collect(Collectors.toCollection(ArrayList::new));
         // LimitsTest covers these, which need hundreds or thousands of commands of one kind.
         expected.removeAll(List.of(IgnoreReason.WINDOW_FULL, OrderReason.MATCH_LIMIT));

@@ -1,16 +1,39 @@
 package com.lucerna.exchange.reference;
 
-import java.util.Arrays;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import java.util.List;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+
 /** Seeded random draws, including boundary values and corrupted messages. */
 final class Draws {
     private static final long[] BOUNDARY_VALUES = {
-        0, 1, 2, -1, 255, 256, 257, 1000, 10_000, 50_000, 1_000_000, 65_535, 4_194_303, 4_194_304, 86_400_000,
-        Integer.MAX_VALUE, 1L << 31, 1L << 32, Integer.MIN_VALUE, 1L << 53, 1L << 59, 1L << 60, 1L << 62,
-        Long.MAX_VALUE, Long.MIN_VALUE
+        0,
+        1,
+        2,
+        -1,
+        255,
+        256,
+        257,
+        1000,
+        10_000,
+        50_000,
+        1_000_000,
+        65_535,
+        4_194_303,
+        4_194_304,
+        86_400_000,
+        Integer.MAX_VALUE,
+        1L << 31,
+        1L << 32,
+        Integer.MIN_VALUE,
+        1L << 53,
+        1L << 59,
+        1L << 60,
+        1L << 62,
+        Long.MAX_VALUE,
+        Long.MIN_VALUE
     };
 
     private final SplittableRandom random;
@@ -49,7 +72,9 @@ final class Draws {
 
     /** Returns {@code value}, or rarely a value at or next to a boundary. */
     long distortValue(long value) {
-        return drawChance(corruptionProbability) ? BOUNDARY_VALUES[random.nextInt(BOUNDARY_VALUES.length)] + pickOne(0, 0, 1, -1) : value;
+        return drawChance(corruptionProbability)
+                ? BOUNDARY_VALUES[random.nextInt(BOUNDARY_VALUES.length)] + pickOne(0, 0, 1, -1)
+                : value;
     }
 
     int distortInt(int value) {

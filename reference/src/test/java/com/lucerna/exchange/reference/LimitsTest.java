@@ -1,38 +1,40 @@
 package com.lucerna.exchange.reference;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
-import java.util.Collections;
-import com.lucerna.exchange.reference.driver.Commands;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
-import java.util.function.Function;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
-import com.lucerna.exchange.reference.driver.Inputs;
-import java.util.stream.IntStream;
-import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import java.util.Map;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
-import com.lucerna.exchange.reference.driver.Queries;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
-import org.junit.jupiter.api.Test;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Queries;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** The limits and the slice sizes that bound the work of a batch. */
 final class LimitsTest extends ScenarioSupport {
     private static final int FIRST_BULK_ACCOUNT_ID = 10;
@@ -47,7 +49,9 @@ final class LimitsTest extends ScenarioSupport {
         createAmpleTraders(A, B);
         sendCommands(A, 600, _ -> createOrder(Side.SELL, 1, 100).encodeCommand());
 
-        assertThat(placeOrder(B, Side.BUY, 513, 100, order -> order.timeInForce = TimeInForce.FOK).code()).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.BUY, 513, 100, order -> order.timeInForce = TimeInForce.FOK)
+                        .code())
+                .isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeOrder(B, Side.BUY, 600, 100).filledLots()).isEqualTo(512);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.MATCH_LIMIT);
         assertThat(describeBook()).isEqualTo("| 88@100");
@@ -56,10 +60,13 @@ final class LimitsTest extends ScenarioSupport {
     @Test
     void voidedOrdersLeaveInSlicesAndCannotTrade() {
         createAmpleTraders(A, B);
-        sendCommands(A, 1700, index -> createOrder(Side.SELL, 1, 100 + index % 3).encodeCommand());
+        sendCommands(
+                A, 1700, index -> createOrder(Side.SELL, 1, 100 + index % 3).encodeCommand());
         driver.takeOutputs();
 
-        assertThat(driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH)).value()).isEqualTo(1700);
+        assertThat(driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH))
+                        .value())
+                .isEqualTo(1700);
         assertThat(takeCancelReasons()).hasSize(512);
         assertThat(driver.queryAccount(A).initialMargin()).isZero();
         assertThat(placeOrder(B, Side.BUY, 1, 105).filledLots()).isZero();
@@ -90,7 +97,11 @@ final class LimitsTest extends ScenarioSupport {
 
         driver.advanceTime(10_000);
         long knownCount = IntStream.range(0, 1200)
-                .filter(index -> executor.answerQuery(A, Queries.encodeOrder(0, "c" + index)).decodeAs(OrdersReplyDecoder.class).orders().count() == 1)
+                .filter(index -> executor.answerQuery(A, Queries.encodeOrder(0, "c" + index))
+                                .decodeAs(OrdersReplyDecoder.class)
+                                .orders()
+                                .count()
+                        == 1)
                 .count();
         assertThat(knownCount).isEqualTo(1200 - 1024);
     }
@@ -115,10 +126,16 @@ final class LimitsTest extends ScenarioSupport {
         createAmpleTraders(A);
         LoginOutputDecoder login = driver.logInKey(A, false);
         byte[] frame = EncodedMessage.joinList(Collections.nCopies(256, Commands.encodeWithdraw(1)));
-        Function<Integer, EncodedMessage> encodeUnconfirmed = frameIndex -> Inputs.encodeRequests(login.sessionId(), login.connectionId(), frame,
+        Function<Integer, EncodedMessage> encodeUnconfirmed = frameIndex -> Inputs.encodeRequests(
+                login.sessionId(),
+                login.connectionId(),
+                frame,
                 input -> input.firstSequence(1 + 256L * frameIndex).unconfirmedCount(256 * frameIndex));
-        driver.executeInputs(IntStream.rangeClosed(0, 64).boxed().map(encodeUnconfirmed).toArray(EncodedMessage[]::new));
-        assertThat(takeMessages(RequestsIgnoredOutputDecoder.class)).extracting(RequestsIgnoredOutputDecoder::reason).containsExactly(IgnoreReason.WINDOW_FULL);
+        driver.executeInputs(
+                IntStream.rangeClosed(0, 64).boxed().map(encodeUnconfirmed).toArray(EncodedMessage[]::new));
+        assertThat(takeMessages(RequestsIgnoredOutputDecoder.class))
+                .extracting(RequestsIgnoredOutputDecoder::reason)
+                .containsExactly(IgnoreReason.WINDOW_FULL);
 
         driver.executeInputs(encodeUnconfirmed.apply(0));
         assertThat(takeMessages(ResultDecoder.class).getFirst().value()).isEqualTo(1);
@@ -129,8 +146,14 @@ final class LimitsTest extends ScenarioSupport {
     void keyHasAtMost256SessionsWhoseTimersFireInSlices() {
         createAmpleTraders(A);
         driver.takeOutputs();
-        driver.executeInputs(IntStream.rangeClosed(1, 256).mapToObj(slot -> Inputs.encodeLogin(A, slot, true, 1, slot)).toArray(EncodedMessage[]::new));
-        assertThat(takeMessages(LoginOutputDecoder.class).stream().map(LoginOutputDecoder::status).toList().indexOf(LoginStatus.WRONG_SLOT)).isEqualTo(255);
+        driver.executeInputs(IntStream.rangeClosed(1, 256)
+                .mapToObj(slot -> Inputs.encodeLogin(A, slot, true, 1, slot))
+                .toArray(EncodedMessage[]::new));
+        assertThat(takeMessages(LoginOutputDecoder.class).stream()
+                        .map(LoginOutputDecoder::status)
+                        .toList()
+                        .indexOf(LoginStatus.WRONG_SLOT))
+                .isEqualTo(255);
 
         driver.executeInputs(Inputs.encodeShardLost(0));
         driver.advanceTime(750);
@@ -140,18 +163,27 @@ final class LimitsTest extends ScenarioSupport {
     @Test
     void pagesCoverTheBookAndTheOpenOrders() {
         createAmpleTraders(A);
-        sendCommands(A, 1300, index -> createOrder(index % 2 == 0 ? Side.BUY : Side.SELL, 1, index % 2 == 0 ? 99 - index % 9 : 101 + index * 0.01).encodeCommand());
+        sendCommands(
+                A,
+                1300,
+                index -> createOrder(
+                                index % 2 == 0 ? Side.BUY : Side.SELL,
+                                1,
+                                index % 2 == 0 ? 99 - index % 9 : 101 + index * 0.01)
+                        .encodeCommand());
         List<Long> bookOrderIds = new ArrayList<>();
         byte[] cursor = {};
         do {
-            BookReplyDecoder page = executor.answerQuery(A, Queries.encodeBook(1, 37, cursor)).decodeAs(BookReplyDecoder.class);
+            BookReplyDecoder page =
+                    executor.answerQuery(A, Queries.encodeBook(1, 37, cursor)).decodeAs(BookReplyDecoder.class);
             page.orders().forEach(row -> bookOrderIds.add(row.orderId()));
             cursor = new byte[page.cursorLength()];
             page.getCursor(cursor, 0, cursor.length);
         } while (cursor.length > 0);
         List<Long> openOrderIds = new ArrayList<>();
         do {
-            OrdersReplyDecoder page = executor.answerQuery(A, Queries.encodeOrders(0, 0, cursor)).decodeAs(OrdersReplyDecoder.class);
+            OrdersReplyDecoder page =
+                    executor.answerQuery(A, Queries.encodeOrders(0, 0, cursor)).decodeAs(OrdersReplyDecoder.class);
             for (OrdersReplyDecoder.OrdersDecoder row : page.orders()) {
                 openOrderIds.add(row.orderId());
                 row.skipClientOrderId();
@@ -174,8 +206,13 @@ final class LimitsTest extends ScenarioSupport {
         reportPrice(1, 93);
         assertThat(driver.drainPendingWork()).isGreaterThan(3);
         List<FillEventDecoder> fills = takeMessages(FillEventDecoder.class);
-        assertThat(fills.stream().filter(fill -> fill.kind() == FillKind.LIQUIDATION).map(FillEventDecoder::accountId).toList())
-                .isEqualTo(IntStream.range(FIRST_BULK_ACCOUNT_ID, FIRST_BULK_ACCOUNT_ID + 400).boxed().toList());
+        assertThat(fills.stream()
+                        .filter(fill -> fill.kind() == FillKind.LIQUIDATION)
+                        .map(FillEventDecoder::accountId)
+                        .toList())
+                .isEqualTo(IntStream.range(FIRST_BULK_ACCOUNT_ID, FIRST_BULK_ACCOUNT_ID + 400)
+                        .boxed()
+                        .toList());
         assertThat(driver.queryExchange().liquidationCount()).isEqualTo(1000);
         assertThat(driver.queryExchange().deleverageCount()).isEqualTo(600);
         assertThat(getPositionLots(B)).isEqualTo(-4000);
@@ -200,16 +237,18 @@ final class LimitsTest extends ScenarioSupport {
         driver.createTrader(A, 1L << 57);
         driver.createTrader(B, 1L << 57);
         Map<Integer, Long> prices = new TreeMap<>();
-        driver.administerExchange(IntStream.rangeClosed(2, 256).mapToObj(marketId -> {
-            var market = new MarketParameters(marketId);
-            market.tickSizeNanos = 1000;
-            market.maxOrderLots = maxLots;
-            market.maxPositionLots = maxLots;
-            market.takerFeePpm = 100;
-            market.tiers = List.of(new MarketParameters.Tier(0, 20_000));
-            prices.put(marketId, maxPriceTicks);
-            return market.encodeCommand();
-        }).toArray(EncodedMessage[]::new));
+        driver.administerExchange(IntStream.rangeClosed(2, 256)
+                .mapToObj(marketId -> {
+                    var market = new MarketParameters(marketId);
+                    market.tickSizeNanos = 1000;
+                    market.maxOrderLots = maxLots;
+                    market.maxPositionLots = maxLots;
+                    market.takerFeePpm = 100;
+                    market.tiers = List.of(new MarketParameters.Tier(0, 20_000));
+                    prices.put(marketId, maxPriceTicks);
+                    return market.encodeCommand();
+                })
+                .toArray(EncodedMessage[]::new));
         driver.sendCommand(ORACLE, Commands.encodePriceReport(prices));
         sendCommands(A, 255, index -> new OrderRequest(index + 2, Side.BUY, maxLots, maxPriceTicks).encodeCommand());
         sendCommands(B, 255, index -> new OrderRequest(index + 2, Side.SELL, maxLots, maxPriceTicks).encodeCommand());
@@ -217,7 +256,8 @@ final class LimitsTest extends ScenarioSupport {
 
         prices.replaceAll((_, _) -> 1L);
         driver.administerExchange(Commands.encodeMarketMode(0, MarketMode.HALTED));
-        driver.administerExchange(Collections.nCopies(6, Commands.encodeSettleFunding(0, 50_000_000)).toArray(EncodedMessage[]::new));
+        driver.administerExchange(Collections.nCopies(6, Commands.encodeSettleFunding(0, 50_000_000))
+                .toArray(EncodedMessage[]::new));
         driver.sendCommand(ORACLE, Commands.encodePriceReport(prices));
         driver.drainPendingWork();
         assertThat(driver.queryAccount(A).equity()).isLessThan(-(1L << 61));
@@ -229,10 +269,13 @@ final class LimitsTest extends ScenarioSupport {
     /** Opens accounts that each hold 100 in cash and 10 lots bought from B at 100. */
     private void openIdenticalLongs(int accountCount) {
         placeOrder(B, Side.SELL, 10L * accountCount, 100);
-        List<Integer> accountIds = IntStream.range(FIRST_BULK_ACCOUNT_ID, FIRST_BULK_ACCOUNT_ID + accountCount).boxed().toList();
+        List<Integer> accountIds = IntStream.range(FIRST_BULK_ACCOUNT_ID, FIRST_BULK_ACCOUNT_ID + accountCount)
+                .boxed()
+                .toList();
         driver.createTraders(accountIds, convertToCash(100));
         driver.executeInputs(accountIds.stream()
-                .map(accountId -> driver.encodeNextRequests(accountId, List.of(createOrder(Side.BUY, 10, 100).encodeCommand())))
+                .map(accountId -> driver.encodeNextRequests(
+                        accountId, List.of(createOrder(Side.BUY, 10, 100).encodeCommand())))
                 .toArray(EncodedMessage[]::new));
         assertThat(getPositionLots(B)).isEqualTo(-10L * accountCount);
     }

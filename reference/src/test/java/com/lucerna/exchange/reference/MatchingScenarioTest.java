@@ -1,27 +1,29 @@
 package com.lucerna.exchange.reference;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
-import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
-import com.lucerna.exchange.reference.driver.Inputs;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.reference.driver.Output;
-import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
-import org.junit.jupiter.api.Test;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** Matching and session failures that other exchanges have had, each with its correct result. */
 final class MatchingScenarioTest extends ScenarioSupport {
     @BeforeEach
@@ -49,9 +51,13 @@ final class MatchingScenarioTest extends ScenarioSupport {
         long orderId = placeOrder(A, Side.SELL, 10, 101).orderId();
         placeOrder(B, Side.BUY, 4, 101);
 
-        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 8, convertToTicks(102))).filledLots()).isEqualTo(4);
+        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 8, convertToTicks(102)))
+                        .filledLots())
+                .isEqualTo(4);
         assertThat(describeBook()).isEqualTo("| 4@102");
-        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 4, 0)).status()).isEqualTo(OrderStatus.CANCELLED);
+        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 4, 0))
+                        .status())
+                .isEqualTo(OrderStatus.CANCELLED);
         assertThat(describeBook()).isEqualTo("|");
     }
 
@@ -64,7 +70,9 @@ final class MatchingScenarioTest extends ScenarioSupport {
         driver.sendCommand(A, Commands.encodeAmend(cutId, "", 4, 0));
 
         placeOrder(C, Side.BUY, 15, 101);
-        assertThat(takeMessages(TradeEventDecoder.class)).extracting(TradeEventDecoder::makerOrderId).containsExactly(cutId, unchangedId, grownId);
+        assertThat(takeMessages(TradeEventDecoder.class))
+                .extracting(TradeEventDecoder::makerOrderId)
+                .containsExactly(cutId, unchangedId, grownId);
     }
 
     @Test
@@ -73,8 +81,11 @@ final class MatchingScenarioTest extends ScenarioSupport {
         placeOrder(B, Side.BUY, 5, 100);
         driver.takeOutputs();
 
-        assertThat(driver.sendCommand(A, Commands.encodeCancel(orderId, "")).code()).isEqualTo(ResultCode.ORDER_NOT_OPEN);
-        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 7, convertToTicks(101))).code()).isEqualTo(ResultCode.ORDER_NOT_OPEN);
+        assertThat(driver.sendCommand(A, Commands.encodeCancel(orderId, "")).code())
+                .isEqualTo(ResultCode.ORDER_NOT_OPEN);
+        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 7, convertToTicks(101)))
+                        .code())
+                .isEqualTo(ResultCode.ORDER_NOT_OPEN);
         assertThat(driver.takeOutputs()).extracting(Output::route).containsOnly(OutputRecord.ROUTE_GATEWAY);
         assertThat(describeBook()).isEqualTo("|");
     }
@@ -82,7 +93,8 @@ final class MatchingScenarioTest extends ScenarioSupport {
     @Test
     void anotherAccountCannotCancelAnOrder() {
         long orderId = placeOrder(A, Side.SELL, 5, 100).orderId();
-        assertThat(driver.sendCommand(B, Commands.encodeCancel(orderId, "")).code()).isEqualTo(ResultCode.ORDER_NOT_OPEN);
+        assertThat(driver.sendCommand(B, Commands.encodeCancel(orderId, "")).code())
+                .isEqualTo(ResultCode.ORDER_NOT_OPEN);
         assertThat(describeBook()).isEqualTo("| 5@100");
     }
 
@@ -126,17 +138,23 @@ final class MatchingScenarioTest extends ScenarioSupport {
         placeOrder(A, Side.SELL, 6, 101);
         placeOrder(A, Side.SELL, 10, 102, order -> order.isReduceOnly = true);
 
-        assertThat(placeOrder(B, Side.BUY, 11, 102, order -> order.timeInForce = TimeInForce.FOK).code()).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.BUY, 11, 102, order -> order.timeInForce = TimeInForce.FOK)
+                        .code())
+                .isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(describeBook()).isEqualTo("| 6@101 10@102");
-        assertThat(placeOrder(B, Side.BUY, 10, 102, order -> order.timeInForce = TimeInForce.FOK).status()).isEqualTo(OrderStatus.FILLED);
+        assertThat(placeOrder(B, Side.BUY, 10, 102, order -> order.timeInForce = TimeInForce.FOK)
+                        .status())
+                .isEqualTo(OrderStatus.FILLED);
         assertThat(describeBook()).isEqualTo("|");
     }
 
     @Test
     void overflowingOrdersAreRejected() {
         assertThat(placeOrder(A, Side.BUY, 3_000_000_000L, 40_000_000).code()).isEqualTo(ResultCode.INVALID_QUANTITY);
-        assertThat(placeOrder(A, Side.BUY, 5_000_000_000_000_000_000L, 100).code()).isEqualTo(ResultCode.INVALID_QUANTITY);
-        assertThat(placeOrder(A, Side.BUY, 5_000_000_000_000_000_000L, 100).code()).isEqualTo(ResultCode.INVALID_QUANTITY);
+        assertThat(placeOrder(A, Side.BUY, 5_000_000_000_000_000_000L, 100).code())
+                .isEqualTo(ResultCode.INVALID_QUANTITY);
+        assertThat(placeOrder(A, Side.BUY, 5_000_000_000_000_000_000L, 100).code())
+                .isEqualTo(ResultCode.INVALID_QUANTITY);
         assertThat(placeOrder(A, Side.SELL, 1, 40_000_000).code()).isEqualTo(ResultCode.INVALID_PRICE);
         assertThat(placeOrder(A, Side.BUY, 1, 100).code()).isEqualTo(ResultCode.OK);
         assertThat(describeBook()).isEqualTo("1@100 |");

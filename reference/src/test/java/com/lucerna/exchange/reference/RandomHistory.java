@@ -1,39 +1,41 @@
 package com.lucerna.exchange.reference;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
-import java.util.ArrayList;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
-import com.lucerna.exchange.reference.driver.BatchExecutor;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import com.lucerna.exchange.reference.driver.Commands;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
-import java.util.HashMap;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
-import com.lucerna.exchange.reference.driver.Inputs;
-import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import java.util.Map;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import java.util.Optional;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
-import com.lucerna.exchange.reference.driver.Output;
-import com.lucerna.exchange.reference.driver.Queries;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
-import java.util.Set;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.Queries;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** One seeded history: it draws batches and queries for an executor, guided by that executor's outputs. */
 final class RandomHistory {
     /** The generator's view of one (key, slot). */
@@ -62,6 +64,7 @@ final class RandomHistory {
     private final Set<Object> coverage;
     private final Client administrator = new Client(Limits.ADMIN_KEY_ID, Limits.FEE_ACCOUNT_ID, 0);
     private final List<Client> clients = new ArrayList<>(List.of(administrator));
+    private final List<Client> traders = new ArrayList<>();
     private final List<Client> oracles = new ArrayList<>();
     private final List<EncodedMessage> sentInputs = new ArrayList<>();
     private final Map<Integer, List<EncodedMessage>> orderEvents = new HashMap<>();
@@ -84,7 +87,9 @@ final class RandomHistory {
     void runBatches(int batchCount) {
         setUpExchange();
         for (int index = 0; index < batchCount; index++) {
-            timeMs += draws.drawChance(0.9) ? draws.pickOne(0, 0, 1, 40, 250, 500) : draws.pickOne(-300, 750, 1000, 1500, 10_000, 60_000);
+            timeMs += draws.drawChance(0.9)
+                    ? draws.pickOne(0, 0, 1, 40, 250, 500)
+                    : draws.pickOne(-300, 750, 1000, 1500, 10_000, 60_000);
             List<EncodedMessage> inputs = new ArrayList<>();
             for (int count = draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
                 EncodedMessage input = drawInput();
@@ -111,55 +116,74 @@ final class RandomHistory {
         List<EncodedMessage> inputs = new ArrayList<>();
         int accountId = Limits.FEE_ACCOUNT_ID;
         int maxIdGap = draws.pickOne(1, 1, 3, 2000);
-        for (int count = draws.pickOne(2, 4, 8, 8, 24); count > 0; count--) {
+        for (int count = draws.pickOne(3, 8, 8, 24, 24); count > 0; count--) {
             accountId += draws.drawInt(1, maxIdGap);
             var client = new Client(clients.size() + 1, accountId, draws.pickOne(0, 0, 65_535));
             clients.add(client);
             commands.add(Commands.encodeSetAccount(accountId, draws.pickOne(0, 0, 0, 0, 6), draws.drawInt(0, 9)));
             commands.add(Commands.encodeIssueKey(client.keyId, accountId, ExchangeDriver.TRADER_SCOPES));
-            inputs.add(Inputs.encodeDeposit(++depositNumber, accountId, draws.drawChance(0.25) ? generator.getAmpleCash() : generator.drawCashAmount()));
+            inputs.add(Inputs.encodeDeposit(
+                    ++depositNumber,
+                    accountId,
+                    draws.drawChance(0.15) ? generator.getAmpleCash() : generator.drawCashAmount()));
         }
-        oracles.addAll(clients.subList(1, Math.min(clients.size(), 1 + draws.pickOne(1, 1, 2, 3, 20))));
-        inputs.add(Inputs.encodeDeposit(++depositNumber, Limits.INSURANCE_ACCOUNT_ID, generator.drawCashAmount() / draws.pickOne(1, 20, 1_000_000_000)));
+        traders.addAll(clients.subList(1, clients.size()));
+        oracles.addAll(traders.subList(0, Math.min(traders.size(), draws.pickOne(1, 1, 2, 3, 20))));
+        inputs.add(Inputs.encodeDeposit(
+                ++depositNumber,
+                Limits.INSURANCE_ACCOUNT_ID,
+                generator.drawCashAmount() / draws.pickOne(1, 20, 1_000_000_000)));
         commands.addAll(generator.drawListings());
         executeBatch(EncodedMessage.joinList(List.of(encodeLogin(administrator))));
-        inputs.addFirst(encodeRequests(administrator, List.of(Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(commands)))));
+        inputs.addFirst(encodeRequests(
+                administrator, List.of(Commands.encodeAdminister(++adminSequence, EncodedMessage.joinList(commands)))));
         clients.forEach(client -> inputs.add(encodeLogin(client)));
         executeBatch(EncodedMessage.joinList(inputs));
-        executeBatch(EncodedMessage.joinList(oracles.stream().map(oracle -> encodeRequests(oracle, List.of(generator.drawPriceReport()))).toList()));
+        executeBatch(EncodedMessage.joinList(oracles.stream()
+                .map(oracle -> encodeRequests(oracle, List.of(generator.drawPriceReport())))
+                .toList()));
     }
 
     private void executeBatch(byte[] inputs) {
         Output.splitRecords(executor.executeBatch(++position, timeMs, inputs)).forEach(this::observeOutput);
         clients.forEach(client -> client.sentSequence = client.executedSequence);
-        depositNumber = executor.answerQuery(0, Queries.EXCHANGE).decodeAs(ExchangeReplyDecoder.class).depositCursor();
+        depositNumber = executor.answerQuery(0, Queries.EXCHANGE)
+                .decodeAs(ExchangeReplyDecoder.class)
+                .depositCursor();
     }
 
     private void observeOutput(Output output) {
         switch (output.message().createDecoder()) {
             case LoginOutputDecoder login -> {
                 coverage.add(login.status());
-                clients.stream().filter(client -> client.loginId == login.loginId()).forEach(client -> {
-                    client.connectionNumber = login.connectionNumber();
-                    if (login.status() == LoginStatus.ACCEPTED) {
-                        client.isConnected = true;
-                        client.sessionId = login.sessionId();
-                        client.connectionId = login.connectionId();
-                        client.executedSequence = login.lastSequence();
-                    }
-                });
+                clients.stream()
+                        .filter(client -> client.loginId == login.loginId())
+                        .forEach(client -> {
+                            client.connectionNumber = login.connectionNumber();
+                            if (login.status() == LoginStatus.ACCEPTED) {
+                                client.isConnected = true;
+                                client.sessionId = login.sessionId();
+                                client.connectionId = login.connectionId();
+                                client.executedSequence = login.lastSequence();
+                            }
+                        });
             }
             case ResultDecoder result -> {
                 coverage.add(result.code());
-                findClients(result.sessionId(), result.connectionId()).forEach(client -> client.executedSequence = Math.max(client.executedSequence, result.sequence()));
+                findClients(result.sessionId(), result.connectionId())
+                        .forEach(client ->
+                                client.executedSequence = Math.max(client.executedSequence, result.sequence()));
             }
             case RequestsIgnoredOutputDecoder ignored -> {
                 coverage.add(ignored.reason());
-                findClients(ignored.sessionId(), ignored.connectionId()).forEach(client -> client.isConnected &= ignored.reason() != IgnoreReason.STALE_CONNECTION);
+                findClients(ignored.sessionId(), ignored.connectionId())
+                        .forEach(client -> client.isConnected &= ignored.reason() != IgnoreReason.STALE_CONNECTION);
             }
             case OrderEventDecoder event -> {
                 coverage.add(event.reason());
-                orderEvents.computeIfAbsent(output.key(), _ -> new ArrayList<>()).add(output.message());
+                orderEvents
+                        .computeIfAbsent(output.key(), _ -> new ArrayList<>())
+                        .add(output.message());
             }
             case SessionEndedOutputDecoder ended -> coverage.add(ended.reason());
             case FillEventDecoder event -> coverage.add(event.kind());
@@ -174,7 +198,9 @@ final class RandomHistory {
 
     private EncodedMessage drawInput() {
         int choice = draws.drawInt(0, 199);
-        Client client = choice < 24 ? draws.pickElement(oracles) : choice < 32 ? administrator : draws.pickElement(clients);
+        Client client = choice < 24
+                ? draws.pickElement(oracles)
+                : choice < 32 ? administrator : draws.pickElement(draws.drawChance(0.93) ? traders : clients);
         if (!client.isConnected && draws.drawChance(0.5)) {
             return encodeLogin(client);
         } else if (choice < 24) {
@@ -183,7 +209,10 @@ final class RandomHistory {
         } else if (choice < 32) {
             return encodeRequests(client, List.of(drawAdminister()));
         } else if (choice < 40) {
-            return Inputs.encodeDeposit(draws.drawChance(0.9) ? ++depositNumber : depositNumber + draws.pickOne(0, 2), drawAccountId(), generator.drawCashAmount());
+            return Inputs.encodeDeposit(
+                    draws.drawChance(0.9) ? ++depositNumber : depositNumber + draws.pickOne(0, 2),
+                    drawAccountId(),
+                    generator.drawCashAmount());
         } else if (choice < 46 && !sentInputs.isEmpty()) {
             return draws.pickElement(sentInputs.subList(Math.max(0, sentInputs.size() - 30), sentInputs.size()));
         } else if (choice < 49) {
@@ -191,57 +220,95 @@ final class RandomHistory {
         } else if (choice < 52) {
             return encodeLogin(client);
         } else if (choice < 54) {
-            return Inputs.encodeDisconnect(draws.distortInt(client.sessionId), client.connectionId - draws.pickOne(0, 0, 0, 1), draws.drawChance(0.3));
+            return Inputs.encodeDisconnect(
+                    draws.distortInt(client.sessionId),
+                    client.connectionId - draws.pickOne(0, 0, 0, 1),
+                    draws.drawChance(0.3));
         } else if (choice < 55) {
             return Inputs.encodeShardLost(draws.pickOne(0, 1, 1, 2, 65_535));
         }
-        return encodeRequests(client, draws.drawChance(bulkProbability)
-                ? generator.drawBulkOrders(timeMs, draws.pickOne(40, 256, 256, 256, 257))
-                : Stream.generate(() -> drawTradingCommand(client)).limit(draws.pickOne(1, 1, 2, 3, 8)).toList());
+        return encodeRequests(
+                client,
+                draws.drawChance(bulkProbability)
+                        ? generator.drawBulkOrders(timeMs, draws.pickOne(40, 256, 256, 256, 257))
+                        : Stream.generate(() -> drawTradingCommand(client))
+                                .limit(draws.pickOne(1, 1, 2, 3, 8))
+                                .toList());
     }
 
     /** Returns a client's account id or a small or invalid one. A large valid id would only lengthen the risk scan. */
     private int drawAccountId() {
-        return draws.drawChance(0.85) ? draws.pickElement(clients).accountId : draws.pickOne(0, 0, 1, 77, -1, 4_194_304);
+        return draws.drawChance(0.85)
+                ? draws.pickElement(clients).accountId
+                : draws.pickOne(0, 0, 1, 77, -1, 4_194_304);
     }
 
     private EncodedMessage encodeLogin(Client client) {
         client.loginId = ++lastLoginId;
-        return Inputs.encodeLogin(client.keyId, client.slot, draws.drawChance(0.4), client.connectionNumber + draws.pickOne(1, 1, 1, 1, 1000), client.loginId);
+        return Inputs.encodeLogin(
+                client.keyId,
+                client.slot,
+                draws.drawChance(0.4),
+                client.connectionNumber + draws.pickOne(1, 1, 1, 1, 1000),
+                client.loginId);
     }
 
     private EncodedMessage encodeRequests(Client client, List<EncodedMessage> commands) {
         boolean isIrregular = position > 3 && draws.drawChance(0.08);
         int skippedCount = isIrregular ? draws.pickOne(0, 0, 1, 5) : 0;
-        long firstSequence = client.sentSequence + 1 + skippedCount - (isIrregular ? draws.pickOne(0, 0, 1, 3, 9, -1) : 0);
+        long firstSequence =
+                client.sentSequence + 1 + skippedCount - (isIrregular ? draws.pickOne(0, 0, 1, 3, 9, -1) : 0);
         client.sentSequence = Math.max(client.sentSequence, firstSequence + commands.size() - 1);
         if (position <= 3) {
-            return Inputs.encodeRequests(client.sessionId, client.connectionId, EncodedMessage.joinList(commands), input -> input.firstSequence(firstSequence));
+            return Inputs.encodeRequests(
+                    client.sessionId,
+                    client.connectionId,
+                    EncodedMessage.joinList(commands),
+                    input -> input.firstSequence(firstSequence));
         }
-        byte[] list = draws.corruptBytes(EncodedMessage.joinList(commands.stream().map(draws::corruptMessage).toList()));
-        return Inputs.encodeRequests(client.sessionId, client.connectionId, list, input -> input.firstSequence(draws.distortValue(firstSequence))
-                .skippedCount(draws.distortInt(skippedCount))
-                .unconfirmedCount(draws.pickOne(0, 4, 30, 30, 300, 65_535))
-                .expiresAtMs(draws.drawChance(0.03) ? timeMs - draws.drawInt(0, 1) : draws.pickOne(0L, timeMs + 3000)));
+        byte[] list = draws.corruptBytes(EncodedMessage.joinList(
+                commands.stream().map(draws::corruptMessage).toList()));
+        return Inputs.encodeRequests(
+                client.sessionId,
+                client.connectionId,
+                list,
+                input -> input.firstSequence(draws.distortValue(firstSequence))
+                        .skippedCount(draws.distortInt(skippedCount))
+                        .unconfirmedCount(draws.pickOne(0, 4, 30, 30, 300, 65_535))
+                        .expiresAtMs(
+                                draws.drawChance(0.03)
+                                        ? timeMs - draws.drawInt(0, 1)
+                                        : draws.pickOne(0L, timeMs + 3000)));
     }
 
     private EncodedMessage drawTradingCommand(Client client) {
         int choice = draws.drawInt(0, 99);
-        Optional<OrderEventDecoder> target = drawOrderEvent(draws.drawChance(0.95) ? client.accountId : drawAccountId());
+        Optional<OrderEventDecoder> target =
+                drawOrderEvent(draws.drawChance(0.95) ? client.accountId : drawAccountId());
         if (choice < 28 && target.isPresent()) {
             OrderEventDecoder event = target.get();
             String clientOrderId = draws.drawChance(0.9) ? event.clientOrderId() : generator.drawClientOrderId();
             long orderId = !clientOrderId.isEmpty() && draws.drawChance(0.6) ? 0 : draws.distortValue(event.orderId());
-            return choice < 9 ? Commands.encodeCancel(orderId, clientOrderId) : generator.drawAmend(orderId, clientOrderId, event);
+            return choice < 9
+                    ? Commands.encodeCancel(orderId, clientOrderId)
+                    : generator.drawAmend(orderId, clientOrderId, event);
         } else if (choice == 28) {
-            return Commands.encodeMassCancel(generator.drawMarketId(0.4), draws.pickOne(SideFilter.BOTH, SideFilter.BUY, SideFilter.SELL));
+            return Commands.encodeMassCancel(
+                    generator.drawMarketId(0.4), draws.pickOne(SideFilter.BOTH, SideFilter.BUY, SideFilter.SELL));
         } else if (choice == 29) {
-            return Commands.encodeDeadManSwitch(generator.drawMarketId(0.4), draws.distortValue(draws.pickOne(0, 1, 500, 5000, 60_000)));
+            return Commands.encodeDeadManSwitch(
+                    generator.drawMarketId(0.4), draws.distortValue(draws.pickOne(0, 1, 500, 5000, 60_000)));
         } else if (choice == 30 || choice == 31) {
-            boolean isKnown = executor.answerQuery(client.accountId, Queries.ACCOUNT).createDecoder() instanceof AccountReplyDecoder;
-            return Commands.encodeWithdraw(isKnown && draws.drawChance(0.3)
-                    ? executor.answerQuery(client.accountId, Queries.ACCOUNT).decodeAs(AccountReplyDecoder.class).withdrawable() + draws.pickOne(0, 1, 1)
-                    : generator.drawCashAmount() / 8);
+            boolean isKnown =
+                    executor.answerQuery(client.accountId, Queries.ACCOUNT).createDecoder()
+                            instanceof AccountReplyDecoder;
+            return Commands.encodeWithdraw(
+                    isKnown && draws.drawChance(0.3)
+                            ? executor.answerQuery(client.accountId, Queries.ACCOUNT)
+                                            .decodeAs(AccountReplyDecoder.class)
+                                            .withdrawable()
+                                    + draws.pickOne(0, 1, 1)
+                            : generator.drawCashAmount() / 8);
         }
         return generator.drawOrder(timeMs).encodeCommand();
     }
@@ -250,30 +317,68 @@ final class RandomHistory {
         List<EncodedMessage> events = orderEvents.getOrDefault(accountId, List.of());
         return events.isEmpty()
                 ? Optional.empty()
-                : Optional.of(events.get(draws.drawInt(Math.max(0, events.size() - draws.pickOne(2, 6, 50)), events.size() - 1)).decodeAs(OrderEventDecoder.class));
+                : Optional.of(events.get(
+                                draws.drawInt(Math.max(0, events.size() - draws.pickOne(2, 6, 50)), events.size() - 1))
+                        .decodeAs(OrderEventDecoder.class));
     }
 
     private EncodedMessage drawAdminister() {
-        List<EncodedMessage> commands = Stream.generate(this::drawAdminCommand).limit(draws.pickOne(0, 1, 1, 1, 2, 4)).map(draws::corruptMessage).toList();
-        return Commands.encodeAdminister(draws.drawChance(0.95) ? ++adminSequence : adminSequence, draws.corruptBytes(EncodedMessage.joinList(commands)));
+        List<EncodedMessage> commands = Stream.generate(this::drawAdminCommand)
+                .limit(draws.pickOne(0, 1, 1, 1, 2, 4))
+                .map(draws::corruptMessage)
+                .toList();
+        return Commands.encodeAdminister(
+                draws.drawChance(0.95) ? ++adminSequence : adminSequence,
+                draws.corruptBytes(EncodedMessage.joinList(commands)));
     }
 
     private EncodedMessage drawAdminCommand() {
         return switch (draws.drawInt(0, 15)) {
-            case 0 -> Commands.encodeSetAccount(drawAccountId(), draws.distortInt(draws.pickOne(0, 0, 3)), draws.distortInt(5));
+            case 0 ->
+                Commands.encodeSetAccount(
+                        drawAccountId(), draws.distortInt(draws.pickOne(0, 0, 3)), draws.distortInt(5));
             case 1, 2 -> {
-                var client = new Client(draws.drawChance(0.7) ? clients.size() + 1 : draws.distortInt(draws.pickElement(clients).keyId), drawAccountId(), draws.drawInt(0, 2));
+                var client = new Client(
+                        draws.drawChance(0.7) ? clients.size() + 1 : draws.distortInt(draws.pickElement(clients).keyId),
+                        drawAccountId(),
+                        draws.drawInt(0, 2));
                 clients.add(client);
-                yield Commands.encodeIssueKey(client.keyId, client.accountId, draws.pickOne(ExchangeDriver.TRADER_SCOPES, draws.drawInt(0, 33)));
+                yield Commands.encodeIssueKey(
+                        client.keyId,
+                        client.accountId,
+                        draws.pickOne(ExchangeDriver.TRADER_SCOPES, draws.drawInt(0, 33)));
             }
-            case 3 -> Commands.encodeRevokeKey(draws.drawChance(0.3) ? draws.pickElement(clients).keyId : draws.pickOne(0, 1, 999));
-            case 4 -> Commands.encodeMarketMode(generator.drawMarketId(0.2), draws.pickOne(MarketMode.POST_ONLY, MarketMode.CANCEL_ONLY, MarketMode.HALTED));
+            case 3 ->
+                Commands.encodeRevokeKey(
+                        draws.drawChance(0.3) ? draws.pickElement(clients).keyId : draws.pickOne(0, 1, 999));
+            case 4 ->
+                Commands.encodeMarketMode(
+                        generator.drawMarketId(0.2),
+                        draws.pickOne(MarketMode.POST_ONLY, MarketMode.CANCEL_ONLY, MarketMode.HALTED));
             case 5, 6, 7, 8 -> Commands.encodeMarketMode(generator.drawMarketId(0.8), MarketMode.OPEN);
-            case 9, 10 -> Commands.encodeSettleFunding(generator.drawMarketId(0.5), draws.distortValue(draws.pickOne(12_500L, -777L, 50_000_000L, 50_000_000L, -50_000_001L, draws.drawLong(-9_999_999, 9_999_999))));
-            case 11 -> EncodedMessage.encodeMessage(new SetWithdrawalsPausedEncoder(), command -> command.isPaused(Inputs.convertToFlag(draws.drawChance(0.3))));
-            case 12 -> draws.drawChance(0.5)
-                    ? EncodedMessage.encodeMessage(new SetDisconnectGraceEncoder(), command -> command.graceMs(draws.distortValue(draws.pickOne(0, 100, 3_600_001))))
-                    : EncodedMessage.encodeMessage(new SetEpochScheduleEncoder(), command -> command.anchorTimeMs(draws.distortValue(timeMs)).epochLengthMs(draws.pickOne(99, 100, 60_000, 86_400_001)));
+            case 9, 10 ->
+                Commands.encodeSettleFunding(
+                        generator.drawMarketId(0.5),
+                        draws.distortValue(draws.pickOne(
+                                12_500L,
+                                -777L,
+                                50_000_000L,
+                                50_000_000L,
+                                -50_000_001L,
+                                draws.drawLong(-9_999_999, 9_999_999))));
+            case 11 ->
+                EncodedMessage.encodeMessage(
+                        new SetWithdrawalsPausedEncoder(),
+                        command -> command.isPaused(Inputs.convertToFlag(draws.drawChance(0.3))));
+            case 12 ->
+                draws.drawChance(0.5)
+                        ? EncodedMessage.encodeMessage(
+                                new SetDisconnectGraceEncoder(),
+                                command -> command.graceMs(draws.distortValue(draws.pickOne(0, 100, 3_600_001))))
+                        : EncodedMessage.encodeMessage(
+                                new SetEpochScheduleEncoder(),
+                                command -> command.anchorTimeMs(draws.distortValue(timeMs))
+                                        .epochLengthMs(draws.pickOne(99, 100, 60_000, 86_400_001)));
             default -> generator.drawMarketChange();
         };
     }
@@ -283,9 +388,10 @@ final class RandomHistory {
         int rowCount = draws.pickOne(0, 1, 2, 5, 2000);
         EncodedMessage query = switch (draws.drawInt(0, 7)) {
             case 0 -> Queries.encodeOrders(generator.drawMarketId(0.6), rowCount, drawOrdersCursor(accountId));
-            case 1 -> drawOrderEvent(draws.drawChance(0.9) ? accountId : drawAccountId())
-                    .map(event -> Queries.encodeOrder(draws.pickOne(0L, event.orderId()), event.clientOrderId()))
-                    .orElse(Queries.encodeOrder(0, ""));
+            case 1 ->
+                drawOrderEvent(draws.drawChance(0.9) ? accountId : drawAccountId())
+                        .map(event -> Queries.encodeOrder(draws.pickOne(0L, event.orderId()), event.clientOrderId()))
+                        .orElse(Queries.encodeOrder(0, ""));
             case 2 -> Queries.encodeMarkets(generator.drawMarketId(0.5));
             case 3 -> Queries.encodeDepth(generator.drawMarketId(0.02), rowCount);
             case 4 -> Queries.encodeBook(generator.drawMarketId(0.02), rowCount, drawBookCursor(accountId));
@@ -298,7 +404,8 @@ final class RandomHistory {
     private byte[] drawOrdersCursor(int accountId) {
         return drawOrderEvent(accountId)
                 .filter(_ -> draws.drawChance(0.7))
-                .map(event -> ByteBuffer.allocate(11).order(ByteOrder.LITTLE_ENDIAN)
+                .map(event -> ByteBuffer.allocate(11)
+                        .order(ByteOrder.LITTLE_ENDIAN)
                         .putShort((short) draws.distortInt(event.marketId()))
                         .put((byte) event.side().value())
                         .putLong(draws.distortValue(event.orderId()))
@@ -309,7 +416,8 @@ final class RandomHistory {
     private byte[] drawBookCursor(int accountId) {
         return drawOrderEvent(accountId)
                 .filter(_ -> draws.drawChance(0.7))
-                .map(event -> ByteBuffer.allocate(25).order(ByteOrder.LITTLE_ENDIAN)
+                .map(event -> ByteBuffer.allocate(25)
+                        .order(ByteOrder.LITTLE_ENDIAN)
                         .put((byte) event.side().value())
                         .putLong(draws.distortValue(event.priceTicks()))
                         .putLong(draws.distortValue(draws.drawLong(0, 2 * event.orderId())))

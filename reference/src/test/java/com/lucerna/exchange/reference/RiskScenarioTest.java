@@ -1,26 +1,28 @@
 package com.lucerna.exchange.reference;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
-import com.lucerna.exchange.reference.driver.Commands;
-import org.junit.jupiter.params.provider.CsvSource;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
-import java.util.stream.IntStream;
-import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.reference.driver.MarketParameters;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.reference.driver.Output;
-import com.lucerna.exchange.protocol.OutputRecord;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.Output;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Accounting and liquidation failures that other exchanges have had, and the worked examples of the trading rules. */
 final class RiskScenarioTest extends ScenarioSupport {
     @ParameterizedTest
@@ -63,13 +65,16 @@ final class RiskScenarioTest extends ScenarioSupport {
         createAmpleTraders(A, B);
         executeTrade(A, B, 1, 100.01);
 
-        assertThat(takeMessages(FillEventDecoder.class)).extracting(FillEventDecoder::fee).containsExactly(-11_101L, 33_304L);
+        assertThat(takeMessages(FillEventDecoder.class))
+                .extracting(FillEventDecoder::fee)
+                .containsExactly(-11_101L, 33_304L);
         assertThat(getCash(Limits.FEE_ACCOUNT_ID)).isEqualTo(22_203);
     }
 
     @Test
     void marginTiersHaveNoJump() {
-        parameters.tiers = List.of(new MarketParameters.Tier(0, 40_000), new MarketParameters.Tier(convertToCash(50_000), 100_000));
+        parameters.tiers = List.of(
+                new MarketParameters.Tier(0, 40_000), new MarketParameters.Tier(convertToCash(50_000), 100_000));
         applyParameters();
         createAmpleTraders(A, B);
         executeTrade(A, B, 800, 100);
@@ -90,7 +95,9 @@ final class RiskScenarioTest extends ScenarioSupport {
         driver.advanceTime(3_599_000);
 
         assertThat(driver.queryMarket(1).fundingRatePpb()).isEqualTo(12_500);
-        assertThat(takeMessages(BalanceEventDecoder.class)).extracting(BalanceEventDecoder::amount).containsExactly(-3751L, 1250L, 1250L, 1250L);
+        assertThat(takeMessages(BalanceEventDecoder.class))
+                .extracting(BalanceEventDecoder::amount)
+                .containsExactly(-3751L, 1250L, 1250L, 1250L);
         assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isEqualTo(1);
     }
 
@@ -118,11 +125,17 @@ final class RiskScenarioTest extends ScenarioSupport {
         createAmpleTraders(B);
         executeTrade(A, B, 1000, 100);
         reportPrice(1, 102);
-        assertThat(driver.sendCommand(A, Commands.encodeWithdraw(convertToCash(2900))).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        assertThat(driver.sendCommand(A, Commands.encodeWithdraw(convertToCash(2900)))
+                        .code())
+                .isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
 
         driver.depositCash(A, convertToCash(17_000));
-        assertThat(driver.sendCommand(A, Commands.encodeWithdraw(convertToCash(11_800) + 1)).code()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
-        assertThat(driver.sendCommand(A, Commands.encodeWithdraw(convertToCash(11_800))).value()).isEqualTo(convertToCash(11_800));
+        assertThat(driver.sendCommand(A, Commands.encodeWithdraw(convertToCash(11_800) + 1))
+                        .code())
+                .isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        assertThat(driver.sendCommand(A, Commands.encodeWithdraw(convertToCash(11_800)))
+                        .value())
+                .isEqualTo(convertToCash(11_800));
     }
 
     @Test
@@ -230,7 +243,8 @@ final class RiskScenarioTest extends ScenarioSupport {
         reportPrice(1, 99);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.CANCEL_ONLY));
         assertThat(placeOrder(B, Side.BUY, 1, 99).code()).isEqualTo(ResultCode.MARKET_MODE);
-        assertThat(driver.sendCommand(B, Commands.encodeCancel(bidId, "")).code()).isEqualTo(ResultCode.OK);
+        assertThat(driver.sendCommand(B, Commands.encodeCancel(bidId, "")).code())
+                .isEqualTo(ResultCode.OK);
         driver.administerExchange(Commands.encodeMarketMode(1, MarketMode.OPEN));
         driver.advanceTime(3_600_000);
 

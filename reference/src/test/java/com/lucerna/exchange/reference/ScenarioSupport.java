@@ -1,44 +1,46 @@
 package com.lucerna.exchange.reference;
 
-import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.lucerna.exchange.reference.driver.BatchExecutor;
-import org.junit.jupiter.api.BeforeEach;
-import java.math.BigDecimal;
-import com.lucerna.exchange.reference.driver.Commands;
-import java.util.function.Consumer;
-import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
-import org.junit.jupiter.params.provider.EnumSource;
-import com.lucerna.exchange.reference.driver.ExchangeDriver;
-import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lucerna.exchange.protocol.Limits;
-import java.util.List;
-import java.util.Map;
-import com.lucerna.exchange.reference.driver.MarketParameters;
-import org.agrona.sbe.MessageDecoderFlyweight;
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
-import com.lucerna.exchange.reference.driver.Output;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import com.lucerna.exchange.reference.driver.ProductionExecutor;
-import com.lucerna.exchange.reference.driver.Queries;
-import com.lucerna.exchange.reference.model.ReferenceEngine;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.reference.driver.TestGenesis;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
-import java.util.TreeMap;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.Queries;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import com.lucerna.exchange.reference.model.ReferenceEngine;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /**
  * The fixture of the scenario tests. Each runs on the reference engine alone, and on the production engine alone; a third
  * run compares both with a twin that restores from snapshots. Market 1 is listed with the defaults of {@link
@@ -69,11 +71,12 @@ abstract class ScenarioSupport {
 
     @BeforeEach
     void createExchange() {
-        executor = new StreamAuditor(switch (implementation) {
-            case REFERENCE -> new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
-            case PRODUCTION -> new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
-            case COMPARED -> new ComparingExecutor(getRestoreIntervalBatches());
-        });
+        executor = new StreamAuditor(
+                switch (implementation) {
+                    case REFERENCE -> new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+                    case PRODUCTION -> new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+                    case COMPARED -> new ComparingExecutor(getRestoreIntervalBatches());
+                });
         driver = new ExchangeDriver(executor);
         driver.createTrader(ORACLE, 0);
         applyParameters();
@@ -91,7 +94,8 @@ abstract class ScenarioSupport {
             long equitySum = 0;
             Map<Integer, Long> netLots = new TreeMap<>();
             for (int accountId = 0; accountId <= exchange.maxAccountId(); accountId++) {
-                if (executor.answerQuery(accountId, Queries.ACCOUNT).createDecoder() instanceof AccountReplyDecoder account) {
+                if (executor.answerQuery(accountId, Queries.ACCOUNT).createDecoder()
+                        instanceof AccountReplyDecoder account) {
                     equitySum += account.equity();
                     for (AccountReplyDecoder.PositionsDecoder position : account.positions()) {
                         netLots.merge(position.marketId(), position.lots(), Long::sum);
@@ -128,7 +132,9 @@ abstract class ScenarioSupport {
     }
 
     void reportPrice(int keyId, int marketId, double price) {
-        assertThat(driver.sendCommand(keyId, Commands.encodePriceReport(Map.of(marketId, convertToTicks(price)))).code()).isEqualTo(ResultCode.OK);
+        assertThat(driver.sendCommand(keyId, Commands.encodePriceReport(Map.of(marketId, convertToTicks(price))))
+                        .code())
+                .isEqualTo(ResultCode.OK);
     }
 
     static OrderRequest createOrder(Side side, long lots, double price) {
@@ -158,8 +164,12 @@ abstract class ScenarioSupport {
     List<ResultCode> sendCommands(int accountId, int count, IntFunction<EncodedMessage> createCommand) {
         List<ResultCode> codes = new ArrayList<>();
         for (int index = 0; index < count; index += Limits.MAX_COMMANDS_PER_FRAME) {
-            List<EncodedMessage> frame = IntStream.range(index, Math.min(count, index + Limits.MAX_COMMANDS_PER_FRAME)).mapToObj(createCommand).toList();
-            Output.selectMessages(driver.executeInputs(driver.encodeNextRequests(accountId, frame)), ResultDecoder.class).forEach(result -> codes.add(result.code()));
+            List<EncodedMessage> frame = IntStream.range(index, Math.min(count, index + Limits.MAX_COMMANDS_PER_FRAME))
+                    .mapToObj(createCommand)
+                    .toList();
+            Output.selectMessages(
+                            driver.executeInputs(driver.encodeNextRequests(accountId, frame)), ResultDecoder.class)
+                    .forEach(result -> codes.add(result.code()));
         }
         return codes;
     }
@@ -170,11 +180,14 @@ abstract class ScenarioSupport {
 
     void executeTrade(int marketId, int buyerId, int sellerId, long lots, double price) {
         placeOrder(sellerId, Side.SELL, lots, price, order -> order.marketId = marketId);
-        assertThat(placeOrder(buyerId, Side.BUY, lots, price, order -> order.marketId = marketId).filledLots()).isEqualTo(lots);
+        assertThat(placeOrder(buyerId, Side.BUY, lots, price, order -> order.marketId = marketId)
+                        .filledLots())
+                .isEqualTo(lots);
     }
 
     long getPositionLots(int accountId) {
-        AccountReplyDecoder.PositionsDecoder positions = driver.queryAccount(accountId).positions();
+        AccountReplyDecoder.PositionsDecoder positions =
+                driver.queryAccount(accountId).positions();
         return positions.hasNext() ? positions.next().lots() : 0;
     }
 
@@ -197,14 +210,20 @@ abstract class ScenarioSupport {
     }
 
     List<String> takeTrades() {
-        return takeMessages(TradeEventDecoder.class).stream().map(trade -> describeLots(trade.lots(), trade.priceTicks())).toList();
+        return takeMessages(TradeEventDecoder.class).stream()
+                .map(trade -> describeLots(trade.lots(), trade.priceTicks()))
+                .toList();
     }
 
     List<OrderReason> takeCancelReasons() {
-        return takeMessages(OrderEventDecoder.class).stream().filter(event -> event.status() == OrderStatus.CANCELLED).map(OrderEventDecoder::reason).toList();
+        return takeMessages(OrderEventDecoder.class).stream()
+                .filter(event -> event.status() == OrderStatus.CANCELLED)
+                .map(OrderEventDecoder::reason)
+                .toList();
     }
 
     static String describeLots(long lots, long priceTicks) {
-        return lots + "@" + BigDecimal.valueOf(priceTicks, 2).stripTrailingZeros().toPlainString();
+        return lots + "@"
+                + BigDecimal.valueOf(priceTicks, 2).stripTrailingZeros().toPlainString();
     }
 }

@@ -1,34 +1,36 @@
 package com.lucerna.exchange.reference;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
-import com.lucerna.exchange.reference.driver.BatchExecutor;
-import java.math.BigDecimal;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
-import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.Queries;
+import java.math.BigDecimal;
 import java.util.HashMap;
-import com.lucerna.exchange.protocol.Limits;
 import java.util.List;
 import java.util.Map;
-import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
-import org.agrona.sbe.MessageDecoderFlyweight;
-import com.lucerna.exchange.protocol.Messages;
 import java.util.NavigableMap;
-import com.lucerna.exchange.reference.driver.Output;
-import com.lucerna.exchange.protocol.OutputRecord;
-import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
-import com.lucerna.exchange.reference.driver.Queries;
 import java.util.Set;
-import com.lucerna.exchange.protocol.sbe.Side;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
 /**
  * Rebuilds books and accounts from the event streams alone, and checks properties that would hold under any correct
  * rules: gap-free sequences, a feed that matches the depth, no crossed book, and no liquidation at or above maintenance
@@ -58,7 +60,8 @@ final class StreamAuditor implements BatchExecutor {
         for (Output output : Output.splitRecords(records)) {
             if (output.route() != OutputRecord.ROUTE_GATEWAY) {
                 long expectedSequence = sequences.merge(List.of(output.route(), output.key()), 1L, Long::sum);
-                assertThat(output.message().getBuffer().getLong(Messages.HEADER_BYTES)).isEqualTo(expectedSequence);
+                assertThat(output.message().getBuffer().getLong(Messages.HEADER_BYTES))
+                        .isEqualTo(expectedSequence);
                 applyEvent(output.key(), output.message().createDecoder());
             }
             if (output.route() == OutputRecord.ROUTE_MARKET) {
@@ -72,8 +75,11 @@ final class StreamAuditor implements BatchExecutor {
     private void applyEvent(int key, MessageDecoderFlyweight message) {
         switch (message) {
             case BookEventDecoder event -> {
-                ListedOrder previous = getBook(key).put(event.orderId(), new ListedOrder(event.side(), event.priceTicks(), event.remainingLots()));
-                assertThat(previous != null || event.action() == BookAction.ADD).as("%s names a listed order", event).isTrue();
+                ListedOrder previous = getBook(key)
+                        .put(event.orderId(), new ListedOrder(event.side(), event.priceTicks(), event.remainingLots()));
+                assertThat(previous != null || event.action() == BookAction.ADD)
+                        .as("%s names a listed order", event)
+                        .isTrue();
                 getBook(key).remove(event.orderId(), new ListedOrder(event.side(), event.priceTicks(), 0));
             }
             case TradeEventDecoder event -> {
@@ -83,22 +89,28 @@ final class StreamAuditor implements BatchExecutor {
                     assertThat(event.priceTicks()).isEqualTo(maker.priceTicks());
                     assertThat(event.lots() + event.makerRemainingLots()).isEqualTo(maker.lots());
                     if (event.makerRemainingLots() > 0) {
-                        getBook(key).put(event.makerOrderId(), new ListedOrder(maker.side(), maker.priceTicks(), event.makerRemainingLots()));
+                        getBook(key)
+                                .put(
+                                        event.makerOrderId(),
+                                        new ListedOrder(maker.side(), maker.priceTicks(), event.makerRemainingLots()));
                     }
                 }
             }
             case PriceEventDecoder event -> marksTicks.put(key, event.markPriceTicks());
             case BalanceEventDecoder event -> {
                 if (key > Limits.FEE_ACCOUNT_ID) {
-                    assertThat(cashBalances.merge(key, event.amount(), Long::sum)).isEqualTo(event.cash());
+                    assertThat(cashBalances.merge(key, event.amount(), Long::sum))
+                            .isEqualTo(event.cash());
                 }
             }
             case FillEventDecoder event -> {
                 if (event.orderId() == 0 && event.side() == lastTakerSide) {
                     checkBelowMaintenance(key);
                 }
-                assertThat(cashBalances.merge(key, event.realizedPnl() - event.fee(), Long::sum)).isEqualTo(event.cash());
-                holdings.computeIfAbsent(key, _ -> new TreeMap<>()).put(event.marketId(), new Holding(event.positionLots(), event.positionCost()));
+                assertThat(cashBalances.merge(key, event.realizedPnl() - event.fee(), Long::sum))
+                        .isEqualTo(event.cash());
+                holdings.computeIfAbsent(key, _ -> new TreeMap<>())
+                        .put(event.marketId(), new Holding(event.positionLots(), event.positionCost()));
             }
             default -> {}
         }
@@ -109,16 +121,22 @@ final class StreamAuditor implements BatchExecutor {
         BigDecimal equity = BigDecimal.valueOf(cashBalances.get(accountId));
         BigDecimal marginUpperBound = BigDecimal.ZERO;
         for (Map.Entry<Integer, Holding> entry : holdings.get(accountId).entrySet()) {
-            MarketsReplyDecoder reply = answerQuery(0, Queries.encodeMarkets(entry.getKey())).decodeAs(MarketsReplyDecoder.class);
+            MarketsReplyDecoder reply =
+                    answerQuery(0, Queries.encodeMarkets(entry.getKey())).decodeAs(MarketsReplyDecoder.class);
             MarketsReplyDecoder.MarketsDecoder market = reply.markets().next();
             BigDecimal value = BigDecimal.valueOf(market.tickSizeNanos(), 12)
                     .multiply(BigDecimal.valueOf(market.lotSizeNanos()))
                     .multiply(BigDecimal.valueOf(entry.getValue().lots() * marksTicks.get(entry.getKey())));
-            equity = equity.add(value).subtract(BigDecimal.valueOf(entry.getValue().cost()));
+            equity = equity.add(value)
+                    .subtract(BigDecimal.valueOf(entry.getValue().cost()));
             int previousPpm = 0;
             for (MarketsReplyDecoder.TiersDecoder tier : reply.tiers()) {
-                BigDecimal excess = value.abs().subtract(BigDecimal.valueOf(tier.minNotional())).max(BigDecimal.ZERO);
-                marginUpperBound = marginUpperBound.add(excess.multiply(BigDecimal.valueOf(5L * (tier.initialMarginPpm() - previousPpm), 7))).add(BigDecimal.ONE);
+                BigDecimal excess = value.abs()
+                        .subtract(BigDecimal.valueOf(tier.minNotional()))
+                        .max(BigDecimal.ZERO);
+                marginUpperBound = marginUpperBound
+                        .add(excess.multiply(BigDecimal.valueOf(5L * (tier.initialMarginPpm() - previousPpm), 7)))
+                        .add(BigDecimal.ONE);
                 previousPpm = tier.initialMarginPpm();
             }
         }
@@ -128,17 +146,28 @@ final class StreamAuditor implements BatchExecutor {
     private void compareDepth(int marketId) {
         NavigableMap<Long, Long> bids = new TreeMap<>();
         NavigableMap<Long, Long> asks = new TreeMap<>();
-        getBook(marketId).values().forEach(order -> (order.side() == Side.BUY ? bids : asks).merge(order.priceTicks(), order.lots(), Long::sum));
-        assertThat(bids.isEmpty() || asks.isEmpty() || bids.lastKey() < asks.firstKey()).as("marketId=%d is not crossed", marketId).isTrue();
-        DepthReplyDecoder depth = answerQuery(0, Queries.encodeDepth(marketId, 0)).decodeAs(DepthReplyDecoder.class);
+        getBook(marketId)
+                .values()
+                .forEach(order ->
+                        (order.side() == Side.BUY ? bids : asks).merge(order.priceTicks(), order.lots(), Long::sum));
+        assertThat(bids.isEmpty() || asks.isEmpty() || bids.lastKey() < asks.firstKey())
+                .as("marketId=%d is not crossed", marketId)
+                .isTrue();
+        DepthReplyDecoder depth =
+                answerQuery(0, Queries.encodeDepth(marketId, 0)).decodeAs(DepthReplyDecoder.class);
         DepthReplyDecoder.BidsDecoder bidLevels = depth.bids();
-        compareLevels(bids.descendingMap(), bidLevels.count(), () -> Map.entry(bidLevels.next().priceTicks(), bidLevels.lots()));
+        compareLevels(
+                bids.descendingMap(),
+                bidLevels.count(),
+                () -> Map.entry(bidLevels.next().priceTicks(), bidLevels.lots()));
         DepthReplyDecoder.AsksDecoder askLevels = depth.asks();
         compareLevels(asks, askLevels.count(), () -> Map.entry(askLevels.next().priceTicks(), askLevels.lots()));
     }
 
-    private static void compareLevels(Map<Long, Long> expected, int levelCount, Supplier<Map.Entry<Long, Long>> readLevel) {
-        assertThat(Stream.generate(readLevel).limit(levelCount).toList()).isEqualTo(expected.entrySet().stream().limit(1000).toList());
+    private static void compareLevels(
+            Map<Long, Long> expected, int levelCount, Supplier<Map.Entry<Long, Long>> readLevel) {
+        assertThat(Stream.generate(readLevel).limit(levelCount).toList())
+                .isEqualTo(expected.entrySet().stream().limit(1000).toList());
     }
 
     private Map<Long, ListedOrder> getBook(int marketId) {

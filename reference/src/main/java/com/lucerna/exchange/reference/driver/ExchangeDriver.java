@@ -1,6 +1,5 @@
 package com.lucerna.exchange.reference.driver;
 
-import java.util.stream.Stream;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Drives an executor that was created from {@link TestGenesis}, one batch a call, and keeps its outputs. */
 public final class ExchangeDriver implements AutoCloseable {
@@ -96,12 +96,15 @@ public final class ExchangeDriver implements AutoCloseable {
     /** Funds at most 1,500 accounts, and logs in for each a key with the same id and {@link #TRADER_SCOPES}. */
     public void createTraders(List<Integer> accountIds, long cash) {
         administerExchange(accountIds.stream()
-                .flatMap(id -> Stream.of(Commands.encodeSetAccount(id, 0, 0), Commands.encodeIssueKey(id, id, TRADER_SCOPES)))
+                .flatMap(id ->
+                        Stream.of(Commands.encodeSetAccount(id, 0, 0), Commands.encodeIssueKey(id, id, TRADER_SCOPES)))
                 .toArray(EncodedMessage[]::new));
         List<Output> batchOutputs = executeInputs(accountIds.stream()
-                .flatMap(id -> Stream.of(Inputs.encodeDeposit(++depositNumber, id, cash), Inputs.encodeLogin(id, 0, false, 1, id)))
+                .flatMap(id -> Stream.of(
+                        Inputs.encodeDeposit(++depositNumber, id, cash), Inputs.encodeLogin(id, 0, false, 1, id)))
                 .toArray(EncodedMessage[]::new));
-        Output.selectMessages(batchOutputs, LoginOutputDecoder.class).forEach(login -> logins.put(login.accountId(), login));
+        Output.selectMessages(batchOutputs, LoginOutputDecoder.class)
+                .forEach(login -> logins.put(login.accountId(), login));
     }
 
     public void depositCash(int accountId, long amount) {

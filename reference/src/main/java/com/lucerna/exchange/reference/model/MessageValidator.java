@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageValidator {
     private static final int DEFINED_ORDER_FLAGS = 0b111;
     private static final int DEFINED_SCOPES = 0b11111;
+    /** The generated decoders map every undefined enum value to a constant with this value. */
     private static final int NULL_ENUM_VALUE = 0xFF;
 
     private MessageValidator() {}
@@ -52,8 +53,8 @@ final class MessageValidator {
             boolean isWellFormed = tailOffset + measureTail(decoder, buffer, tailOffset) == message.getLength()
                     && hasDefinedValues(decoder);
             return isWellFormed ? decoder : null;
-        } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
-            // The generated decoders throw these for a truncated message and for an undefined enum value.
+        } catch (IndexOutOfBoundsException _) {
+            // The message ends inside its block or inside the header of its group or variable-length field.
             return null;
         }
     }
