@@ -15,7 +15,7 @@ public interface Engine extends AutoCloseable {
     long NO_DEADLINE = Long.MAX_VALUE;
 
     /** The upper bound of the length of a query's reply, in bytes. */
-    int MAX_REPLY_LENGTH = 65_000;
+    int MAX_REPLY_LENGTH = 131_072;
 
     /**
      * Executes one batch and one bounded slice of pending work, and appends the output records to {@code output}. No

@@ -1,17 +1,21 @@
 package com.lucerna.exchange.engine;
 
+import com.lucerna.exchange.engine.state.ExchangeState;
+
 /** Creates and restores engines. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Engines {
     private Engines() {}
 
     /** Returns an engine in the genesis state. It costs well under a millisecond and a few hundred KiB. */
     public static Engine createEngine(Genesis genesis, SignatureVerifier verifier, int rulesVersion) {
-        throw new UnsupportedOperationException("the engine is not implemented yet");
+        RulesVersion.checkSupported(rulesVersion);
+        ExchangeState state = new ExchangeState();
+        state.applyGenesis(genesis);
+        return new TradingEngine(state, verifier, rulesVersion);
     }
 
     /** Starts rebuilding an engine from the chunks of a {@link FrozenState}. */
     public static EngineRestorer startRestore(SignatureVerifier verifier, int rulesVersion) {
-        throw new UnsupportedOperationException("the engine is not implemented yet");
+        return new ChunkRestorer(verifier, RulesVersion.checkSupported(rulesVersion));
     }
 }

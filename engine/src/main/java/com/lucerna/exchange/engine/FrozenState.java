@@ -12,7 +12,8 @@ public interface FrozenState extends AutoCloseable {
     int MAX_CHUNK_LENGTH = 1 << 20;
 
     /**
-     * Encodes the next chunk, in about a millisecond.
+     * Encodes the next chunk, in a few milliseconds. The first chunk of a table also sorts that table, which takes
+     * about 30 ms for each million records.
      *
      * @param target must be expandable or have {@link #MAX_CHUNK_LENGTH} bytes of space at {@code offset}
      * @return the chunk's length in bytes, or 0 after the last chunk

@@ -10,4 +10,12 @@ public final class RulesVersion {
     public static boolean isSupported(int rulesVersion) {
         return rulesVersion == CURRENT || rulesVersion == PREVIOUS;
     }
+
+    static int checkSupported(int rulesVersion) {
+        if (!isSupported(rulesVersion)) {
+            throw new IllegalArgumentException(
+                    "rulesVersion=" + rulesVersion + " is not " + PREVIOUS + " or " + CURRENT);
+        }
+        return rulesVersion;
+    }
 }

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.engine;
 
+import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** Decodes state chunks for people, without an engine. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class StateChunks {
     private StateChunks() {}
 
@@ -14,6 +14,6 @@ public final class StateChunks {
      * @throws StateFormatException if the chunk is malformed or of an unknown version
      */
     public static List<StateRecord> describeChunk(DirectBuffer chunk, int offset, int length) {
-        throw new UnsupportedOperationException("the engine is not implemented yet");
+        return ChunkDescriber.describeChunk(chunk, offset, length);
     }
 }

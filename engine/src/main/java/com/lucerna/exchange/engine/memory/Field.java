@@ -47,6 +47,21 @@ public sealed interface Field {
         }
     }
 
+    /** An unsigned 32-bit integer. */
+    record Uint32(String name, int offset) implements Field {
+        public long get(long record) {
+            return Integer.toUnsignedLong(UnsafeApi.getInt(record + offset));
+        }
+
+        public void set(long record, long value) {
+            UnsafeApi.putInt(record + offset, (int) value);
+        }
+
+        public void add(long record, int delta) {
+            UnsafeApi.putInt(record + offset, UnsafeApi.getInt(record + offset) + delta);
+        }
+    }
+
     /** An unsigned 16-bit integer. */
     record Uint16(String name, int offset) implements Field {
         public int get(long record) {

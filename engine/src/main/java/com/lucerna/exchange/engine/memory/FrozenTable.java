@@ -11,6 +11,11 @@ public record FrozenTable(Store store, long viewPosition, long baseAddress, int 
         store.readFrozenRecord(viewPosition, getLiveRecord(index), recordBytes, target);
     }
 
+    /** Copies only the first {@code byteCount} bytes of the record, a multiple of 8. */
+    public void readPrefix(int index, int byteCount, long target) {
+        store.readFrozenRecord(viewPosition, getLiveRecord(index), byteCount, target);
+    }
+
     /** Returns the address of the live record, for prefetching. */
     public long getLiveRecord(int index) {
         return baseAddress + (long) index * recordBytes;

@@ -45,6 +45,10 @@ public final class Layout {
         return addField(new Field.Int32(fieldName, allocateBytes(Integer.BYTES, Integer.BYTES)));
     }
 
+    public Field.Uint32 addUint32(String fieldName) {
+        return addField(new Field.Uint32(fieldName, allocateBytes(Integer.BYTES, Integer.BYTES)));
+    }
+
     public Field.Uint16 addUint16(String fieldName) {
         return addField(new Field.Uint16(fieldName, allocateBytes(Short.BYTES, Short.BYTES)));
     }

@@ -82,6 +82,17 @@ public final class RecordCodec {
         return cursor;
     }
 
+    /** Copies the encoded fields from one record to another, and leaves its derived fields alone. */
+    public void copyFields(long source, long target) {
+        for (int i = 0; i < offsets.length; i++) {
+            if (widths[i] == BYTE_STRING) {
+                UnsafeApi.copyMemory(source + offsets[i], target + offsets[i], maxLengths[i]);
+            } else {
+                writeInteger(target + offsets[i], widths[i], readInteger(source + offsets[i], widths[i]));
+            }
+        }
+    }
+
     /** Returns the value of an integer field of any width. */
     public static long readInteger(Field field, long record) {
         return readInteger(record + field.offset(), getWidth(field));
@@ -126,6 +137,7 @@ public final class RecordCodec {
         return switch (field) {
             case Field.Int64 _ -> Long.BYTES;
             case Field.Int32 _ -> Integer.BYTES;
+            case Field.Uint32 _ -> throw new IllegalArgumentException("field=" + field + " is for derived state only");
             case Field.Uint16 _ -> Short.BYTES;
             case Field.Uint8 _ -> 1;
             case Field.Bytes _ -> BYTE_STRING;

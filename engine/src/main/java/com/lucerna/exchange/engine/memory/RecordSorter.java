@@ -11,7 +11,7 @@ import org.agrona.UnsafeApi;
  * keys that span more than the remaining bits are sorted in several windows, with one scan of the table for each.
  */
 public final class RecordSorter implements AutoCloseable {
-    /** The key of a record to leave out. Other keys are non-negative and distinct. */
+    /** The key of a record to leave out. Other keys are non-negative; equal keys are listed by index. */
     public static final long NO_KEY = -1;
 
     private static final int DIGIT_BITS = 10;

@@ -13,6 +13,8 @@ public final class Region implements AutoCloseable {
     private static final long SMALL_PAGE_PREFIX_BYTES = 256 << 10;
     private static final long MIN_HEADROOM_BYTES = 64 << 10;
     private static final long MAX_HEADROOM_BYTES = 32 << 20;
+    /** A table that is addressed by id can have holes, which are populated only this close to its end. */
+    private static final long MAX_BACKLOG_BYTES = 256 << 20;
 
     private final String name;
     private final long capacityBytes;
@@ -63,7 +65,7 @@ public final class Region implements AutoCloseable {
         long used = getUsedBytes();
         long headroom = Math.clamp(4 * used, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
         long target = Math.min(Math.max(used + headroom, minBytes), capacityBytes) & -PAGE_BYTES;
-        populatedBytes = Math.max(populatedBytes, used & -PAGE_BYTES);
+        populatedBytes = Math.max(populatedBytes, (used - MAX_BACKLOG_BYTES) & -PAGE_BYTES);
         if (populatedBytes >= target - headroom / 4) {
             return false;
         }

@@ -28,6 +28,12 @@ public final class SortedIndex {
         return new Table(store, NODE, maxNodeCount);
     }
 
+    /** Empties the index without freeing its nodes; the caller discards the node table's records. */
+    public void discardEntries() {
+        root = NO_INDEX;
+        firstNode = nodes.getRecord(NO_INDEX);
+    }
+
     public boolean isEmpty() {
         return root == NO_INDEX;
     }
@@ -35,6 +41,10 @@ public final class SortedIndex {
     /** Returns the least key's major part in O(1), or 0 if the index is empty. */
     public long getFirstMajor() {
         return MAJOR.get(firstNode);
+    }
+
+    public long getFirstMinor() {
+        return MINOR.get(firstNode);
     }
 
     /** Returns the least key's value in O(1), or 0 if the index is empty. */
@@ -62,6 +72,8 @@ public final class SortedIndex {
         MAJOR.set(node, major);
         MINOR.set(node, minor);
         VALUE.set(node, value);
+        LEFT.set(node, NO_INDEX);
+        RIGHT.set(node, NO_INDEX);
         HEIGHT.set(node, 1);
         if (root == NO_INDEX || compareKey(major, minor, firstNode) < 0) {
             firstNode = node;

@@ -74,6 +74,22 @@ public final class Table {
         return record;
     }
 
+    /** Returns the writable record at {@code index}, in a table that is addressed by id and never frees a record. */
+    public long claimRecord(int index) {
+        if (index >= indexLimit) {
+            records.ensureUsed((index + 1L) << recordShift);
+            indexLimit = index + 1;
+        }
+        prepareWrite(getRecord(index));
+        return getRecord(index);
+    }
+
+    /** Frees every record in O(1) without zeroing any, so the user of such a table must initialize every field. */
+    public void discardRecords() {
+        indexLimit = 1;
+        freeCount = 0;
+    }
+
     /** Zeroes the record and makes it available to {@link #allocateRecord()}. */
     public void freeRecord(long record) {
         prepareWrite(record);

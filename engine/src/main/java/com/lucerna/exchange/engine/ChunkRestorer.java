@@ -1,0 +1,55 @@
+package com.lucerna.exchange.engine;
+
+import com.lucerna.exchange.engine.snapshot.StateLoader;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import org.agrona.DirectBuffer;
+
+/** Owns a state while its chunks are loaded, and then passes it to an engine. */
+final class ChunkRestorer implements EngineRestorer {
+    private final ExchangeState state = new ExchangeState();
+    private final StateLoader loader = new StateLoader(state);
+    private final SignatureVerifier verifier;
+    private final int rulesVersion;
+    private boolean isOpen = true;
+
+    ChunkRestorer(SignatureVerifier verifier, int rulesVersion) {
+        this.verifier = verifier;
+        this.rulesVersion = rulesVersion;
+    }
+
+    @Override
+    public void addChunk(DirectBuffer chunk, int offset, int length) {
+        checkOpen();
+        try {
+            loader.loadChunk(chunk, offset, length);
+        } catch (StateFormatException e) {
+            // Part of the chunk may be loaded, so no retry could give the right state.
+            close();
+            throw e;
+        }
+    }
+
+    @Override
+    public Engine finishRestore() {
+        checkOpen();
+        loader.finishLoading();
+        loader.close();
+        isOpen = false;
+        return new TradingEngine(state, verifier, rulesVersion);
+    }
+
+    @Override
+    public void close() {
+        if (isOpen) {
+            isOpen = false;
+            loader.close();
+            state.store.releaseReference();
+        }
+    }
+
+    private void checkOpen() {
+        if (!isOpen) {
+            throw new IllegalStateException("the restore has finished, failed or been closed");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package com.lucerna.exchange.engine;
+
+import com.lucerna.exchange.engine.snapshot.StateEncoder;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.trading.BatchExecutor;
+import com.lucerna.exchange.engine.trading.QueryExecutor;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** The production engine: one state, the rules that change it, and the queries that read it. */
+final class TradingEngine implements Engine {
+    private final ExchangeState state;
+    private final BatchExecutor batchExecutor;
+    private final QueryExecutor queryExecutor;
+    private EpochSchedule epochSchedule = new EpochSchedule(0, 0);
+    private int rulesVersion;
+    private boolean isClosed;
+
+    /** Takes ownership of {@code state}. */
+    TradingEngine(ExchangeState state, SignatureVerifier verifier, int rulesVersion) {
+        this.state = state;
+        this.rulesVersion = rulesVersion;
+        batchExecutor = new BatchExecutor(state, verifier);
+        queryExecutor = new QueryExecutor(state);
+    }
+
+    @Override
+    public void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
+        checkOpen();
+        batchExecutor.executeBatch(position, timeMs, inputs, offset, length, output);
+    }
+
+    @Override
+    public int query(
+            int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset) {
+        checkOpen();
+        return queryExecutor.executeQuery(accountId, rulesVersion, query, offset, length, reply, replyOffset);
+    }
+
+    @Override
+    public int getRulesVersion() {
+        return rulesVersion;
+    }
+
+    @Override
+    public void setRulesVersion(int rulesVersion) {
+        this.rulesVersion = RulesVersion.checkSupported(rulesVersion);
+    }
+
+    @Override
+    public boolean hasPendingWork() {
+        checkOpen();
+        return batchExecutor.hasPendingWork();
+    }
+
+    @Override
+    public long getNextDeadlineMs() {
+        checkOpen();
+        return batchExecutor.getNextDeadlineMs();
+    }
+
+    @Override
+    public long getTimeMs() {
+        checkOpen();
+        return state.getNowMs();
+    }
+
+    @Override
+    public long getDepositCursor() {
+        checkOpen();
+        return GlobalRecord.DEPOSIT_CURSOR.get(state.global);
+    }
+
+    @Override
+    public EpochSchedule getEpochSchedule() {
+        checkOpen();
+        long originMs = GlobalRecord.EPOCH_ANCHOR_TIME_MS.get(state.global);
+        long lengthMs = GlobalRecord.EPOCH_LENGTH_MS.get(state.global);
+        if (originMs != epochSchedule.originMs() || lengthMs != epochSchedule.lengthMs()) {
+            epochSchedule = new EpochSchedule(originMs, lengthMs);
+        }
+        return epochSchedule;
+    }
+
+    @Override
+    public Genesis getGenesis() {
+        checkOpen();
+        return state.readGenesis();
+    }
+
+    @Override
+    public long getStateBytes() {
+        return state.getLiveBytes();
+    }
+
+    @Override
+    public long getRestingOrderCount() {
+        return state.markets.countRestingOrders();
+    }
+
+    @Override
+    public FrozenState freeze() {
+        checkOpen();
+        return new StateEncoder(state);
+    }
+
+    @Override
+    public boolean isFrozen() {
+        return state.store.isViewOpen();
+    }
+
+    @Override
+    public int maintainMemory() {
+        return state.store.populateAhead();
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            state.store.releaseReference();
+        }
+    }
+
+    /** Turns a use after close into an exception instead of an access to unmapped memory. */
+    private void checkOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("the engine is closed");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.memory.Region;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One chunk off the heap, and space for one record. See {@code docs/state-format.md} for the header. */
+final class ChunkBuffer implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+    private static final Field.Uint8 VERSION = new Field.Uint8("formatVersion", 0);
+    private static final Field.Uint8 SECTION_ID = new Field.Uint8("sectionId", 1);
+    static final Field.Int32 CHUNK_INDEX = new Field.Int32("chunkIndex", 2);
+    static final Field.Int32 FIRST_RECORD_INDEX = new Field.Int32("firstRecordIndex", 6);
+    static final Field.Int32 RECORD_COUNT = new Field.Int32("recordCount", 10);
+    private static final int HEADER_BYTES = 14;
+    /** A chunk ends with the record that makes it at least this long. */
+    private static final int FULL_LENGTH = FrozenState.MAX_CHUNK_LENGTH - RecordCodec.MAX_ENCODED_BYTES;
+
+    private final Region region = new Region(
+            "chunk buffer", Section.MAX_RECORD_BYTES + FrozenState.MAX_CHUNK_LENGTH + RecordCodec.MAX_ENCODED_BYTES);
+    /** The address of space for one decoded or frozen record. */
+    final long record = region.getAddress();
+
+    final long header = record + Section.MAX_RECORD_BYTES;
+
+    private final UnsafeBuffer bytes = new UnsafeBuffer(header, FrozenState.MAX_CHUNK_LENGTH);
+    private long cursor;
+    private long end;
+    private Section section = Section.END;
+
+    void beginChunk(Section chunkSection, int chunkIndex, int firstRecordIndex) {
+        section = chunkSection;
+        VERSION.set(header, FORMAT_VERSION);
+        SECTION_ID.set(header, section.id);
+        CHUNK_INDEX.set(header, chunkIndex);
+        FIRST_RECORD_INDEX.set(header, firstRecordIndex);
+        RECORD_COUNT.set(header, 0);
+        cursor = header + HEADER_BYTES;
+    }
+
+    boolean isFull() {
+        return cursor - header >= FULL_LENGTH;
+    }
+
+    /** Encodes {@link #record}. */
+    void appendRecord() {
+        cursor = section.codec.encodeRecord(record, cursor);
+        RECORD_COUNT.add(header, 1);
+    }
+
+    /** Copies the encoded chunk, and returns its length. */
+    int copyChunk(MutableDirectBuffer target, int offset) {
+        int length = (int) (cursor - header);
+        target.putBytes(offset, bytes, 0, length);
+        return length;
+    }
+
+    /** Prepares to decode a chunk, and returns its section. */
+    Section loadChunk(DirectBuffer chunk, int offset, int length) {
+        if (length < HEADER_BYTES || length > FrozenState.MAX_CHUNK_LENGTH) {
+            throw new StateFormatException("chunk length=" + length + " is outside [" + HEADER_BYTES + ", "
+                    + FrozenState.MAX_CHUNK_LENGTH + "]");
+        }
+        chunk.getBytes(offset, bytes, 0, length);
+        if (VERSION.get(header) != FORMAT_VERSION) {
+            throw new StateFormatException("formatVersion=" + VERSION.get(header) + " is not " + FORMAT_VERSION);
+        }
+        section = Arrays.stream(Section.values())
+                .filter(candidate -> candidate.id == SECTION_ID.get(header))
+                .findFirst()
+                .orElseThrow(() -> createException("sectionId=" + SECTION_ID.get(header) + " is unknown"));
+        cursor = header + HEADER_BYTES;
+        end = header + length;
+        if (RECORD_COUNT.get(header) < 0 || RECORD_COUNT.get(header) > end - cursor) {
+            throw createException("recordCount=" + RECORD_COUNT.get(header) + " does not fit length=" + length);
+        }
+        return section;
+    }
+
+    /** Decodes the next record into the zeroed record at {@code target}. */
+    void decodeRecord(long target) {
+        cursor = section.codec.decodeRecord(cursor, target);
+        if (cursor == RecordCodec.MALFORMED || cursor > end) {
+            throw createException("a record is cut off or has a value that does not fit its field");
+        }
+    }
+
+    /** Decodes the next record into {@link #record}, and returns that address. */
+    long decodeRecord() {
+        UnsafeApi.setMemory(record, section.recordBytes, (byte) 0);
+        decodeRecord(record);
+        return record;
+    }
+
+    void checkFullyDecoded() {
+        if (cursor != end) {
+            throw createException("byteCount=" + (end - cursor) + " follow the last record");
+        }
+    }
+
+    /** Rejects the chunk unless {@code isValid}; the name and value identify the record. */
+    void checkField(boolean isValid, String name, long value) {
+        if (!isValid) {
+            throw createException("section=" + section + " has an invalid record with " + name + "=" + value);
+        }
+    }
+
+    StateFormatException createException(String problem) {
+        return new StateFormatException("chunkIndex=" + CHUNK_INDEX.get(header) + " is malformed: " + problem);
+    }
+
+    @Override
+    public void close() {
+        region.close();
+    }
+}

@@ -1,0 +1,50 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.ConditionRecord;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import java.util.List;
+import java.util.Locale;
+
+/** The tables of a snapshot, in encoding order. A chunk holds records of one section. */
+enum Section {
+    EXCHANGE(1, GlobalRecord.LAYOUT, GlobalRecord.CODEC),
+    MARKET(2, MarketRecord.LAYOUT, MarketRecord.CODEC),
+    ACCOUNT(3, AccountRecord.LAYOUT, AccountRecord.CODEC),
+    POSITION(4, PositionRecord.LAYOUT, PositionRecord.CODEC),
+    KEY(5, KeyRecord.LAYOUT, KeyRecord.CODEC),
+    SESSION(6, SessionRecord.LAYOUT, SessionRecord.CODEC),
+    RESULT(7, ResultRecord.LAYOUT, ResultRecord.CODEC),
+    OPEN_ORDER(8, OrderRecord.LAYOUT, OrderRecord.OPEN_CODEC),
+    CLOSED_ORDER(9, OrderRecord.LAYOUT, OrderRecord.CLOSED_CODEC),
+    ORDER_CONDITION(10, ConditionRecord.LAYOUT, ConditionRecord.CODEC),
+    /** One chunk without records, which shows that none is missing at the end. */
+    END(11, new Layout("end", 32), new RecordCodec(List.of()));
+
+    /** The size of the largest record in memory. */
+    static final int MAX_RECORD_BYTES = MarketRecord.LAYOUT.getRecordBytes();
+
+    final int id;
+    final int recordBytes;
+
+    @SuppressWarnings("ImmutableEnumChecker") // A codec never changes its arrays.
+    final RecordCodec codec;
+
+    Section(int id, Layout layout, RecordCodec codec) {
+        this.id = id;
+        this.codec = codec;
+        recordBytes = layout.getRecordBytes();
+    }
+
+    String getTableName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

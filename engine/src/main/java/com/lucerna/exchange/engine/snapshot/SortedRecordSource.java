@@ -1,0 +1,51 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+
+import com.lucerna.exchange.engine.memory.FrozenTable;
+import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.RecordSorter;
+import java.util.function.LongUnaryOperator;
+
+/** Lists a frozen table's records by a logical key, which makes the order independent of where they are in memory. */
+final class SortedRecordSource implements RecordSource {
+    private static final int PREFETCH_GROUP_SIZE = 32;
+
+    private final FrozenTable table;
+    private final RecordSorter sorter;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private int readCount;
+
+    /**
+     * Creates a source that copies records to {@code scratch} to compute their keys.
+     *
+     * @param keyPrefixBytes the bytes at the start of a record that {@code keyFunction} reads
+     * @param keyFunction returns {@link RecordSorter#NO_KEY} for a record to leave out
+     */
+    SortedRecordSource(FrozenTable table, long scratch, int keyPrefixBytes, LongUnaryOperator keyFunction) {
+        this.table = table;
+        sorter = new RecordSorter(table.indexLimit(), index -> {
+            table.readPrefix(index, keyPrefixBytes, scratch);
+            return keyFunction.applyAsLong(scratch);
+        });
+    }
+
+    @Override
+    public boolean readNextRecord(long target) {
+        if (readCount++ % PREFETCH_GROUP_SIZE == 0) {
+            for (int distance = 0; distance < PREFETCH_GROUP_SIZE; distance++) {
+                long record = table.getLiveRecord(sorter.peekIndex(distance));
+                prefetcher.touchLine(record);
+                prefetcher.touchLine(record + table.recordBytes() - 1);
+            }
+        }
+        int index = sorter.pollIndex();
+        table.readRecord(index, target);
+        return index != NO_INDEX;
+    }
+
+    @Override
+    public void close() {
+        sorter.close();
+    }
+}

@@ -1,0 +1,182 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.StateAudit;
+import com.lucerna.exchange.engine.memory.FrozenTable;
+import com.lucerna.exchange.engine.memory.RecordSorter;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.ConditionRecord;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import java.util.List;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A frozen view of the state. Creating one costs O(1): it notes each table's extent and starts copy-on-write. */
+public final class StateEncoder implements FrozenState {
+    private static final List<Section> SECTIONS = List.of(Section.values());
+    private static final int MARKET_ID_BITS = 9;
+    /** The bytes at the start of a record that hold its id and, for an order, its status. */
+    private static final int ID_PREFIX_BYTES = 24;
+
+    private final Store store;
+    private final FrozenTable global;
+    private final FrozenTable markets;
+    private final FrozenTable accounts;
+    private final FrozenTable positions;
+    private final FrozenTable keys;
+    private final FrozenTable sessions;
+    private final FrozenTable results;
+    private final FrozenTable orders;
+    private final FrozenTable conditions;
+    private final int oldestClosedIndex;
+    private final int closedCount;
+
+    // Created by the walking thread.
+    private @Nullable ChunkBuffer buffer;
+    private @Nullable StateAuditor auditor;
+    private @Nullable RecordSource source;
+    private int sectionIndex;
+    private int chunkIndex;
+    private int recordIndex;
+    private boolean isClosed;
+
+    public StateEncoder(ExchangeState state) {
+        store = state.store;
+        long viewPosition = store.openView();
+        global = state.globalTable.freezeTable(viewPosition);
+        markets = state.markets.table.freezeTable(viewPosition);
+        accounts = state.accounts.table.freezeTable(viewPosition);
+        positions = state.accounts.positions.freezeTable(viewPosition);
+        keys = state.sessions.keys.freezeTable(viewPosition);
+        sessions = state.sessions.table.freezeTable(viewPosition);
+        results = state.sessions.results.freezeTable(viewPosition);
+        orders = state.knownOrders.table.freezeTable(viewPosition);
+        conditions = state.knownOrders.conditions.freezeTable(viewPosition);
+        oldestClosedIndex = state.knownOrders.getOldestClosedIndex();
+        closedCount = state.knownOrders.getClosedCount();
+    }
+
+    @Override
+    public synchronized int encodeNextChunk(MutableDirectBuffer target, int offset) {
+        if (isClosed) {
+            throw new IllegalStateException("the frozen view is closed");
+        }
+        if (buffer == null || auditor == null) {
+            buffer = new ChunkBuffer();
+            auditor = new StateAuditor();
+        }
+        while (!isComplete()) {
+            Section section = SECTIONS.get(sectionIndex);
+            buffer.beginChunk(section, chunkIndex, recordIndex);
+            if (fillChunk(section, buffer, auditor) > 0 || section == Section.END) {
+                chunkIndex++;
+                return buffer.copyChunk(target, offset);
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public synchronized StateAudit getAudit() {
+        if (!isComplete() || auditor == null) {
+            throw new IllegalStateException(
+                    "the audit needs every chunk, but chunkCount=" + chunkIndex + " are encoded");
+        }
+        return auditor.createAudit();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        if (source != null) {
+            source.close();
+        }
+        if (buffer != null) {
+            buffer.close();
+        }
+        store.closeView();
+    }
+
+    private boolean isComplete() {
+        return sectionIndex == SECTIONS.size();
+    }
+
+    /** Returns the number of records that it encoded, and moves to the next section after the last one. */
+    private int fillChunk(Section section, ChunkBuffer chunk, StateAuditor totals) {
+        RecordSource records = source == null ? openSource(section, chunk.record) : source;
+        source = records;
+        while (!chunk.isFull()) {
+            if (!records.readNextRecord(chunk.record)) {
+                records.close();
+                source = null;
+                sectionIndex++;
+                recordIndex = 0;
+                break;
+            }
+            chunk.appendRecord();
+            totals.addRecord(section, chunk.record);
+            recordIndex++;
+        }
+        return ChunkBuffer.RECORD_COUNT.get(chunk.header);
+    }
+
+    private RecordSource openSource(Section section, long scratch) {
+        return switch (section) {
+            case EXCHANGE -> new SortedRecordSource(global, scratch, 0, _ -> 0);
+            case MARKET -> new SortedRecordSource(markets, scratch, ID_PREFIX_BYTES, MarketRecord.MARKET_ID::get);
+            case ACCOUNT ->
+                new SortedRecordSource(
+                        accounts,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        account -> selectKey(
+                                AccountRecord.EXISTS.get(account) != 0, AccountRecord.ACCOUNT_ID.get(account)));
+            case POSITION ->
+                new SortedRecordSource(
+                        positions,
+                        scratch,
+                        positions.recordBytes(),
+                        position -> selectKey(
+                                PositionRecord.hasEncodedState(position),
+                                (long) PositionRecord.ACCOUNT_ID.get(position) << MARKET_ID_BITS
+                                        | PositionRecord.MARKET_ID.get(position)));
+            case KEY ->
+                new SortedRecordSource(
+                        keys,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        key -> selectKey(KeyRecord.KEY_ID.get(key) != 0, KeyRecord.KEY_ID.get(key)));
+            case SESSION -> new SortedRecordSource(sessions, scratch, ID_PREFIX_BYTES, SessionRecord.SESSION_ID::get);
+            case RESULT -> new ResultSource(sessions, results);
+            case OPEN_ORDER ->
+                new SortedRecordSource(
+                        orders,
+                        scratch,
+                        ID_PREFIX_BYTES,
+                        order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order)));
+            case CLOSED_ORDER ->
+                new LinkedRecordSource(orders, OrderRecord.ACCOUNT_NEXT).startList(oldestClosedIndex, closedCount);
+            case ORDER_CONDITION ->
+                new SortedRecordSource(
+                        conditions,
+                        scratch,
+                        conditions.recordBytes(),
+                        condition -> selectKey(
+                                ConditionRecord.hasEncodedState(condition), ConditionRecord.ORDER_ID.get(condition)));
+            case END -> _ -> false;
+        };
+    }
+
+    private static long selectKey(boolean isEncoded, long key) {
+        return isEncoded ? key : RecordSorter.NO_KEY;
+    }
+}

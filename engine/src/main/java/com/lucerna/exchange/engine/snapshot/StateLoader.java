@@ -1,0 +1,161 @@
+package com.lucerna.exchange.engine.snapshot;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.state.Sides;
+import org.agrona.DirectBuffer;
+
+/**
+ * Fills an empty state from chunks and rebuilds its indexes. The state digest vouches for the content, so the checks here
+ * only keep a malformed chunk from causing an access outside a table.
+ */
+public final class StateLoader implements AutoCloseable {
+    private final ExchangeState state;
+    private final ChunkBuffer buffer = new ChunkBuffer();
+    private final OrderLoader orderLoader;
+    private int nextChunkIndex;
+    private int lastSectionId;
+
+    public StateLoader(ExchangeState state) {
+        this.state = state;
+        orderLoader = new OrderLoader(state, buffer);
+    }
+
+    /** See {@link EngineRestorer#addChunk}. */
+    public void loadChunk(DirectBuffer chunk, int offset, int length) {
+        Section section = buffer.loadChunk(chunk, offset, length);
+        boolean isInOrder = ChunkBuffer.CHUNK_INDEX.get(buffer.header) == nextChunkIndex
+                && section.id >= lastSectionId
+                && lastSectionId != Section.END.id
+                && (section == Section.EXCHANGE) == (nextChunkIndex == 0);
+        if (!isInOrder) {
+            throw buffer.createException(
+                    "it is out of order: section=" + section + " expectedChunkIndex=" + nextChunkIndex);
+        }
+        int recordCount = ChunkBuffer.RECORD_COUNT.get(buffer.header);
+        if (section == Section.OPEN_ORDER) {
+            orderLoader.loadOpenOrders(recordCount);
+        } else {
+            for (int i = 0; i < recordCount; i++) {
+                loadRecord(section);
+            }
+        }
+        buffer.checkFullyDecoded();
+        nextChunkIndex++;
+        lastSectionId = section.id;
+    }
+
+    /** Completes the state after the last chunk. */
+    public void finishLoading() {
+        if (lastSectionId != Section.END.id) {
+            throw new StateFormatException("the snapshot is incomplete: chunkIndex=" + nextChunkIndex + " is missing");
+        }
+        orderLoader.buildBooks();
+    }
+
+    @Override
+    public void close() {
+        buffer.close();
+    }
+
+    private void loadRecord(Section section) {
+        switch (section) {
+            case EXCHANGE -> buffer.decodeRecord(state.global);
+            case MARKET -> loadMarket(buffer.decodeRecord());
+            case ACCOUNT -> loadAccount(buffer.decodeRecord());
+            case POSITION -> loadPosition(buffer.decodeRecord());
+            case KEY -> loadKey(buffer.decodeRecord());
+            case SESSION -> loadSession(buffer.decodeRecord());
+            case RESULT -> loadResult(buffer.decodeRecord());
+            case CLOSED_ORDER -> orderLoader.loadClosedOrder();
+            case ORDER_CONDITION -> orderLoader.loadCondition(buffer.decodeRecord());
+            case OPEN_ORDER, END -> throw buffer.createException("section=" + section + " has an unexpected record");
+        }
+    }
+
+    private void loadMarket(long source) {
+        int marketId = MarketRecord.MARKET_ID.get(source);
+        int tierCount = MarketRecord.TIER_COUNT.get(source);
+        boolean isValid = marketId >= 1
+                && marketId <= EngineLimits.MAX_MARKET_ID
+                && state.markets.findMarket(marketId) == null
+                && tierCount >= 1
+                && tierCount <= EngineLimits.MAX_TIERS
+                && MarketRecord.MAX_PRICE_TICKS.get(source) > 0;
+        buffer.checkField(isValid, "marketId", marketId);
+        long record = state.markets.table.allocateRecord();
+        MarketRecord.CODEC.copyFields(source, record);
+        state.markets.reloadParameters(state.markets.addMarket(record));
+    }
+
+    private void loadAccount(long source) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(source);
+        buffer.checkField(
+                Accounts.isValidId(accountId) && accountId > state.accounts.getMaxAccountId(), "accountId", accountId);
+        AccountRecord.CODEC.copyFields(source, state.accounts.claimAccount(accountId));
+    }
+
+    private void loadPosition(long source) {
+        int accountId = PositionRecord.ACCOUNT_ID.get(source);
+        int marketId = PositionRecord.MARKET_ID.get(source);
+        Market market = state.markets.findMarket(marketId);
+        buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        boolean holdsOnlyTimer = marketId == 0 && PositionRecord.LOTS.get(source) == 0;
+        buffer.checkField(market != null || holdsOnlyTimer, "marketId", marketId);
+        long position = state.accounts.claimPosition(accountId, marketId);
+        buffer.checkField(!PositionRecord.hasEncodedState(position), "marketId", marketId);
+        state.timers.setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(source));
+        PositionRecord.CODEC.copyFields(source, position);
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            if (PositionRecord.getVoidReason(position, side) != 0) {
+                state.openOrders.indexVoidedSide(position, side);
+            }
+        }
+        if (market != null && PositionRecord.LOTS.get(position) != 0) {
+            Accounts.setHasPosition(state.accounts.getAccount(accountId), marketId, true);
+            if (PositionRecord.RANKING_NUMBER.get(position) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
+                market.enqueuePosition(position, state.accounts.positions.getIndex(position));
+            }
+        }
+    }
+
+    private void loadKey(long source) {
+        int keyId = KeyRecord.KEY_ID.get(source);
+        int accountId = KeyRecord.ACCOUNT_ID.get(source);
+        buffer.checkField(Sessions.isValidKeyId(keyId) && keyId > state.sessions.getMaxKeyId(), "keyId", keyId);
+        buffer.checkField(state.accounts.hasAccount(accountId), "accountId", accountId);
+        KeyRecord.CODEC.copyFields(source, state.sessions.createKey(keyId, accountId, KeyRecord.SCOPES.get(source)));
+    }
+
+    private void loadSession(long source) {
+        int sessionId = SessionRecord.SESSION_ID.get(source);
+        long key = state.sessions.findKey(SessionRecord.KEY_ID.get(source));
+        buffer.checkField(
+                key != NO_RECORD && sessionId == state.sessions.getSessionCount() + 1, "sessionId", sessionId);
+        long session = state.sessions.createSession(key, SessionRecord.SLOT.get(source));
+        SessionRecord.CODEC.copyFields(source, session);
+        if (SessionRecord.IS_TIMER_ARMED.get(source) != 0) {
+            state.timers.armDisconnectTimer(session, SessionRecord.TIMER_DEADLINE_MS.get(source));
+        }
+    }
+
+    private void loadResult(long source) {
+        long session = state.sessions.findSession(ResultRecord.SESSION_ID.get(source));
+        buffer.checkField(session != NO_RECORD, "sessionId", ResultRecord.SESSION_ID.get(source));
+        ResultRecord.CODEC.copyFields(source, state.sessions.appendResult(session, ResultRecord.SEQUENCE.get(source)));
+    }
+}

@@ -1,0 +1,53 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
+
+/** An account. Placing or cancelling an order touches only the first cache line. */
+public final class AccountRecord {
+    public static final Layout LAYOUT = new Layout("account", 128);
+
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    public static final Field.Uint8 EXISTS = LAYOUT.addUint8("exists");
+    public static final Field.Uint8 IS_LIQUIDATING = LAYOUT.addUint8("isLiquidating");
+    /** Derived: the number of nonzero positions. */
+    public static final Field.Uint16 POSITION_COUNT = LAYOUT.addUint16("positionCount");
+
+    public static final Field.Int64 SEQUENCE = LAYOUT.addInt64("sequence");
+    public static final Field.Int64 CASH = LAYOUT.addInt64("cash");
+    /** 0 selects the default. */
+    public static final Field.Int32 MAX_OPEN_ORDERS = LAYOUT.addInt32("maxOpenOrders");
+    /** Derived; voided orders count. */
+    public static final Field.Int32 OPEN_ORDER_COUNT = LAYOUT.addInt32("openOrderCount");
+
+    // Derived: bounds that hold while the version equals that of the mark envelopes.
+    public static final Field.Int32 EQUITY_BOUNDS_VERSION = LAYOUT.addInt32("equityBoundsVersion");
+    public static final Field.Int32 INITIAL_MARGIN_BOUND_VERSION = LAYOUT.addInt32("initialMarginBoundVersion");
+    public static final Field.Int64 MIN_POSITION_VALUE = LAYOUT.addInt64("minPositionValue");
+    public static final Field.Int64 MAX_INITIAL_MARGIN = LAYOUT.addInt64("maxInitialMargin");
+    public static final Field.Int64 MAX_MAINTENANCE_MARGIN = LAYOUT.addInt64("maxMaintenanceMargin");
+
+    /** Derived: the funding version at which every position was last found settled. */
+    public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
+
+    public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
+    /** Derived: bit {@code marketId - 1} is set for each nonzero position. */
+    static final Field.Bytes POSITION_BITS = LAYOUT.addBytes("positionBits", EngineLimits.MAX_MARKET_ID / Byte.SIZE);
+
+    public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
+    public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
+
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+            ACCOUNT_ID,
+            SEQUENCE,
+            CASH,
+            DEPOSITED_TOTAL,
+            WITHDRAWN_TOTAL,
+            MAX_OPEN_ORDERS,
+            REQUESTS_PER_SECOND,
+            IS_LIQUIDATING));
+
+    private AccountRecord() {}
+}

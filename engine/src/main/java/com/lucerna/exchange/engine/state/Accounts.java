@@ -1,0 +1,128 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+
+import com.lucerna.exchange.engine.memory.Region;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+import org.agrona.UnsafeApi;
+
+/**
+ * Accounts, addressed by id, and their positions, found through a directory with a slot for each (account, market). A
+ * position record is created on first use and is never freed.
+ */
+public final class Accounts {
+    /** The result of {@link #findNextPositionMarketId} after the last position. */
+    public static final int NO_MARKET = 0;
+
+    private static final int MAX_POSITION_COUNT = 1 << 28;
+    private static final long DIRECTORY_BYTES = (EngineLimits.MAX_MARKET_ID + 1) * Integer.BYTES;
+
+    public final Table table;
+    public final Table positions;
+
+    private final Region directories;
+    private final long directoriesAddress;
+    private int accountCount;
+
+    Accounts(Store store) {
+        table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
+        positions = new Table(store, PositionRecord.LAYOUT, MAX_POSITION_COUNT);
+        directories = store.createRegion("position directory", (EngineLimits.MAX_ID + 1) * DIRECTORY_BYTES);
+        directoriesAddress = directories.getAddress();
+    }
+
+    public static boolean isValidId(int accountId) {
+        return accountId >= 0 && accountId <= EngineLimits.MAX_ID;
+    }
+
+    /** Returns the record of a valid id, which is zero if the account does not exist. */
+    public long getAccount(int accountId) {
+        return table.getRecord(accountId + 1);
+    }
+
+    public boolean hasAccount(int accountId) {
+        return accountId >= 0 && accountId <= getMaxAccountId() && AccountRecord.EXISTS.get(getAccount(accountId)) != 0;
+    }
+
+    /** Returns the writable record of a valid id, and creates the account if it does not exist. */
+    public long claimAccount(int accountId) {
+        long account = table.claimRecord(accountId + 1);
+        if (AccountRecord.EXISTS.get(account) == 0) {
+            AccountRecord.EXISTS.set(account, 1);
+            AccountRecord.ACCOUNT_ID.set(account, accountId);
+            directories.ensureUsed((accountId + 1) * DIRECTORY_BYTES);
+            accountCount++;
+        }
+        return account;
+    }
+
+    public int getAccountCount() {
+        return accountCount;
+    }
+
+    public int getMaxAccountId() {
+        return table.getIndexLimit() - 2;
+    }
+
+    public long getCash(int accountId) {
+        return AccountRecord.CASH.get(getAccount(accountId));
+    }
+
+    public void addCash(long account, long amount) {
+        table.prepareWrite(account);
+        AccountRecord.CASH.add(account, amount);
+    }
+
+    /** Returns the position to read, which is the all-zero record if the account never used the market. */
+    public long getPosition(int accountId, int marketId) {
+        return positions.getRecord(UnsafeApi.getInt(getDirectorySlot(accountId, marketId)));
+    }
+
+    /** Returns a position that may be written after {@link Table#prepareWrite}, and creates it if needed. */
+    public long claimPosition(int accountId, int marketId) {
+        int index = UnsafeApi.getInt(getDirectorySlot(accountId, marketId));
+        return index != NO_INDEX ? positions.getRecord(index) : createPosition(accountId, marketId);
+    }
+
+    public long getDirectorySlot(int accountId, int marketId) {
+        return directoriesAddress + accountId * DIRECTORY_BYTES + (long) marketId * Integer.BYTES;
+    }
+
+    /** Returns the lowest market id above {@code marketId} with a nonzero position, or {@link #NO_MARKET}. */
+    public static int findNextPositionMarketId(long account, int marketId) {
+        for (int bit = marketId; bit < EngineLimits.MAX_MARKET_ID; bit = (bit | (Long.SIZE - 1)) + 1) {
+            long bits = UnsafeApi.getLong(getPositionWord(account, bit)) >>> bit;
+            if (bits != 0) {
+                return bit + Long.numberOfTrailingZeros(bits) + 1;
+            }
+        }
+        return NO_MARKET;
+    }
+
+    /** Records that the position in a market became nonzero, or zero. */
+    public static void setHasPosition(long account, int marketId, boolean hasPosition) {
+        long word = getPositionWord(account, marketId - 1);
+        long bit = 1L << (marketId - 1);
+        UnsafeApi.putLong(word, hasPosition ? UnsafeApi.getLong(word) | bit : UnsafeApi.getLong(word) & ~bit);
+        AccountRecord.POSITION_COUNT.set(account, AccountRecord.POSITION_COUNT.get(account) + (hasPosition ? 1 : -1));
+    }
+
+    long getLiveBytes() {
+        return (long) accountCount * AccountRecord.LAYOUT.getRecordBytes()
+                + positions.getLiveBytes()
+                + (long) positions.getRecordCount() * Integer.BYTES;
+    }
+
+    private static long getPositionWord(long account, int bit) {
+        return AccountRecord.POSITION_BITS.getAddress(account) + (long) (bit / Long.SIZE) * Long.BYTES;
+    }
+
+    private long createPosition(int accountId, int marketId) {
+        long position = positions.allocateRecord();
+        PositionRecord.ACCOUNT_ID.set(position, accountId);
+        PositionRecord.MARKET_ID.set(position, marketId);
+        UnsafeApi.putInt(getDirectorySlot(accountId, marketId), positions.getIndex(position));
+        return position;
+    }
+}

@@ -1,0 +1,176 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Table;
+
+/**
+ * The bids or the asks of one market. Prices map to ranks, in which the best price is the lowest on both sides. Each
+ * level is a FIFO queue of orders.
+ */
+public final class BookSide {
+    public static final int NO_LEVEL = 0;
+
+    private final long keyPrefix;
+    /** The rank of a price is the price XOR this mask. */
+    private final int rankMask;
+
+    private final LevelPages pages;
+    private final Table orders;
+    private final SortedIndex pageByFirstRank;
+    private int bestLevelId = NO_LEVEL;
+    private long bestRank = Long.MAX_VALUE;
+    private int orderCount;
+
+    BookSide(int marketId, int side, LevelPages pages, Table orders, Table treeNodes) {
+        keyPrefix = (2L * marketId + side) << Integer.SIZE;
+        rankMask = side == Sides.BUY ? Integer.MAX_VALUE : 0;
+        this.pages = pages;
+        this.orders = orders;
+        pageByFirstRank = new SortedIndex(treeNodes);
+    }
+
+    public int getOrderCount() {
+        return orderCount;
+    }
+
+    /** Returns whether an opposite order with the limit {@code priceTicks} reaches this side's best order. */
+    public boolean isReachedBy(int priceTicks) {
+        return bestRank <= (priceTicks ^ rankMask);
+    }
+
+    /** Returns whether {@code priceTicks} comes after {@code otherPriceTicks} in matching order. */
+    public boolean isWorsePrice(int priceTicks, int otherPriceTicks) {
+        return (priceTicks ^ rankMask) > (otherPriceTicks ^ rankMask);
+    }
+
+    public int getBestLevelId() {
+        return bestLevelId;
+    }
+
+    public int getPriceTicks(int levelId) {
+        return getRank(levelId) ^ rankMask;
+    }
+
+    public long getTotalLots(int levelId) {
+        return LevelPages.TOTAL_LOTS.get(pages.getLevel(levelId));
+    }
+
+    /** Returns the first order of a level, or no record for {@link #NO_LEVEL}. */
+    public long findFirstOrder(int levelId) {
+        return LevelPages.QUEUE.findFirst(orders, pages.getLevel(levelId));
+    }
+
+    /** Returns the order after {@code order} in matching order, or no record. */
+    public long findNextOrder(long order) {
+        long next = LevelPages.QUEUE.findNext(orders, order);
+        return next != NO_RECORD ? next : findFirstOrder(findNextLevelId(OrderRecord.LEVEL.get(order)));
+    }
+
+    /** Returns the first order after (price, priority) in matching order, or no record. Any values are allowed. */
+    public long findOrderAfter(long priceTicks, long priority) {
+        long clampedTicks = Math.clamp(priceTicks, -1, Integer.MAX_VALUE + 1L);
+        long rank = rankMask == 0 ? clampedTicks : Integer.MAX_VALUE - clampedTicks;
+        int levelId = findLevelIdFrom(Math.max(0, rank));
+        if (levelId == NO_LEVEL || getRank(levelId) != rank) {
+            return findFirstOrder(levelId);
+        }
+        long order = LevelPages.QUEUE.findFirstAbove(orders, pages.getLevel(levelId), OrderRecord.PRIORITY, priority);
+        return order != NO_RECORD ? order : findFirstOrder(findNextLevelId(levelId));
+    }
+
+    /** Returns the next worse level that has an order, or {@link #NO_LEVEL}. */
+    public int findNextLevelId(int levelId) {
+        int pageIndex = levelId >>> LevelPages.SLOT_BITS;
+        int nextLevelId = findLevelIdInPage(pageIndex, (levelId & LevelPages.SLOT_MASK) + 1);
+        return nextLevelId != NO_LEVEL
+                ? nextLevelId
+                : findLevelIdInPage(pageByFirstRank.findHigherValue(getRank(levelId), 0), 0);
+    }
+
+    /** Returns the level of this price, which may be empty, or a level of the unused page 0 if it has no page. */
+    public int findLevelId(int priceTicks) {
+        int rank = priceTicks ^ rankMask;
+        int pageIndex = pages.findPageIndex(keyPrefix | (rank & ~LevelPages.SLOT_MASK));
+        return pageIndex << LevelPages.SLOT_BITS | (rank & LevelPages.SLOT_MASK);
+    }
+
+    void appendOrder(long order) {
+        int priceTicks = OrderRecord.PRICE_TICKS.get(order);
+        int levelId = findLevelId(priceTicks);
+        if (LevelPages.QUEUE.head().get(pages.getLevel(levelId)) == NO_INDEX) {
+            levelId = openLevel(levelId, priceTicks ^ rankMask);
+        }
+        long level = pages.getLevel(levelId);
+        LevelPages.QUEUE.appendRecord(orders, level, order);
+        LevelPages.TOTAL_LOTS.add(level, OrderRecord.getRemainingLots(order));
+        OrderRecord.LEVEL.set(order, levelId);
+        orderCount++;
+    }
+
+    void removeOrder(long order) {
+        int levelId = OrderRecord.LEVEL.get(order);
+        long level = pages.getLevel(levelId);
+        LevelPages.QUEUE.removeRecord(orders, level, order);
+        LevelPages.TOTAL_LOTS.add(level, -OrderRecord.getRemainingLots(order));
+        OrderRecord.LEVEL.set(order, NO_LEVEL);
+        orderCount--;
+        if (LevelPages.QUEUE.head().get(level) == NO_INDEX) {
+            closeLevel(levelId);
+        }
+    }
+
+    void reduceLevel(long order, int lots) {
+        LevelPages.TOTAL_LOTS.add(pages.getLevel(OrderRecord.LEVEL.get(order)), -lots);
+    }
+
+    private int openLevel(int foundLevelId, int rank) {
+        int pageIndex = foundLevelId >>> LevelPages.SLOT_BITS;
+        int slot = rank & LevelPages.SLOT_MASK;
+        if (pageIndex == NO_INDEX) {
+            pageIndex = pages.createPage(keyPrefix | (rank - slot));
+            pageByFirstRank.addEntry(rank - slot, 0, pageIndex);
+        }
+        LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), 1 << slot);
+        pages.addToLevelCount(1);
+        int levelId = pageIndex << LevelPages.SLOT_BITS | slot;
+        if (rank < bestRank) {
+            bestRank = rank;
+            bestLevelId = levelId;
+        }
+        return levelId;
+    }
+
+    private void closeLevel(int levelId) {
+        int pageIndex = levelId >>> LevelPages.SLOT_BITS;
+        pages.addToLevelCount(-1);
+        if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1 << (levelId & LevelPages.SLOT_MASK))) == 0) {
+            pageByFirstRank.removeEntry(getRank(levelId) & ~LevelPages.SLOT_MASK, 0);
+            pages.freePage(pageIndex);
+        }
+        if (levelId == bestLevelId) {
+            bestLevelId = findLevelIdInPage(pageByFirstRank.getFirstValue(), 0);
+            bestRank = bestLevelId == NO_LEVEL ? Long.MAX_VALUE : getRank(bestLevelId);
+        }
+    }
+
+    private int findLevelIdFrom(long rank) {
+        long firstRank = rank & ~LevelPages.SLOT_MASK;
+        int levelId = findLevelIdInPage(pages.findPageIndex(keyPrefix | firstRank), (int) (rank - firstRank));
+        return levelId != NO_LEVEL ? levelId : findLevelIdInPage(pageByFirstRank.findHigherValue(firstRank, 0), 0);
+    }
+
+    private int findLevelIdInPage(int pageIndex, int firstSlot) {
+        int occupiedSlots = LevelPages.OCCUPIED_SLOTS.get(pages.getPage(pageIndex)) & (-1 << firstSlot);
+        return occupiedSlots == 0
+                ? NO_LEVEL
+                : pageIndex << LevelPages.SLOT_BITS | Integer.numberOfTrailingZeros(occupiedSlots);
+    }
+
+    private int getRank(int levelId) {
+        return (int) LevelPages.KEY.get(pages.getPage(levelId >>> LevelPages.SLOT_BITS))
+                | (levelId & LevelPages.SLOT_MASK);
+    }
+}

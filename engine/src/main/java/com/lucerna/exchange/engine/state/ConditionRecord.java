@@ -1,0 +1,27 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
+
+/** The fields that only orders with a trigger, an expiry or the reduce-only flag need. */
+public final class ConditionRecord {
+    public static final Layout LAYOUT = new Layout("order condition", 64);
+
+    public static final Field.Int64 ORDER_ID = LAYOUT.addInt64("orderId");
+    public static final Field.Int64 EXPIRE_TIME_MS = LAYOUT.addInt64("expireTimeMs");
+    public static final Field.Int32 TRIGGER_PRICE_TICKS = LAYOUT.addInt32("triggerPriceTicks");
+    public static final Field.Uint8 TRIGGER_KIND = LAYOUT.addUint8("triggerKind");
+    /** Derived: the index of the position's next resting reduce-only order. */
+    static final Field.Int32 NEXT_REDUCE_ONLY = LAYOUT.addInt32("nextReduceOnly");
+
+    public static final RecordCodec CODEC =
+            new RecordCodec(List.of(ORDER_ID, EXPIRE_TIME_MS, TRIGGER_KIND, TRIGGER_PRICE_TICKS));
+
+    private ConditionRecord() {}
+
+    public static boolean hasEncodedState(long condition) {
+        return EXPIRE_TIME_MS.get(condition) != 0 || TRIGGER_KIND.get(condition) != 0;
+    }
+}

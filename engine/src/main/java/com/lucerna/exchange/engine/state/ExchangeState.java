@@ -1,0 +1,69 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.Limits;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The whole replicated state with its derived indexes. */
+public final class ExchangeState {
+    private static final int MAX_TREE_NODE_COUNT = 1 << 29;
+    private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
+
+    public final Store store = new Store();
+    public final Table globalTable = new Table(store, GlobalRecord.LAYOUT, 1);
+    /** The address of the {@link GlobalRecord}. */
+    public final long global = globalTable.allocateRecord();
+
+    private final Table treeNodes = SortedIndex.createNodeTable(store, MAX_TREE_NODE_COUNT);
+
+    public final Accounts accounts = new Accounts(store);
+    public final KnownOrders knownOrders = new KnownOrders(store);
+    public final OpenOrders openOrders = new OpenOrders(knownOrders, accounts, treeNodes);
+    public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
+    public final Sessions sessions = new Sessions(store);
+    public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
+
+    /** Turns an empty state into the genesis state. */
+    public void applyGenesis(Genesis genesis) {
+        byte[] exchangeId = genesis.getExchangeId().getBytes(StandardCharsets.UTF_8);
+        GlobalRecord.EXCHANGE_ID.set(global, Arrays.copyOf(exchangeId, Genesis.MAX_EXCHANGE_ID_LENGTH));
+        GlobalRecord.ADMIN_PUBLIC_KEY.set(global, genesis.getAdminPublicKey());
+        GlobalRecord.GENESIS_EPOCH_LENGTH_MS.set(global, genesis.getEpochLengthMs());
+        GlobalRecord.EPOCH_LENGTH_MS.set(global, genesis.getEpochLengthMs());
+        GlobalRecord.DISCONNECT_GRACE_MS.set(global, DEFAULT_DISCONNECT_GRACE_MS);
+        GlobalRecord.RANKING_NUMBER.set(global, 1);
+        accounts.claimAccount(Limits.INSURANCE_ACCOUNT_ID);
+        accounts.claimAccount(Limits.FEE_ACCOUNT_ID);
+        sessions.createKey(Limits.ADMIN_KEY_ID, Limits.FEE_ACCOUNT_ID, KeyRecord.ADMIN_SCOPE | KeyRecord.READ_SCOPE);
+    }
+
+    public Genesis readGenesis() {
+        String paddedId = new String(GlobalRecord.EXCHANGE_ID.get(global), StandardCharsets.UTF_8);
+        return new Genesis(
+                paddedId.replace("\0", ""),
+                GlobalRecord.ADMIN_PUBLIC_KEY.get(global),
+                GlobalRecord.GENESIS_EPOCH_LENGTH_MS.get(global));
+    }
+
+    public long getNowMs() {
+        return GlobalRecord.TIME_MS.get(global);
+    }
+
+    public void requestRiskScan() {
+        GlobalRecord.IS_SCAN_REQUESTED.set(global, 1);
+    }
+
+    /** Returns the bytes of live records and index entries. Free records and empty buckets do not count. */
+    public long getLiveBytes() {
+        return globalTable.getLiveBytes()
+                + treeNodes.getLiveBytes()
+                + accounts.getLiveBytes()
+                + knownOrders.getLiveBytes()
+                + markets.getLiveBytes()
+                + sessions.getLiveBytes();
+    }
+}

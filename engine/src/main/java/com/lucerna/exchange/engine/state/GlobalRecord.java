@@ -1,0 +1,40 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+
+/** The one record of exchange-wide values. It is made writable at the start of each batch. */
+public final class GlobalRecord {
+    public static final Layout LAYOUT = new Layout("exchange", 512);
+
+    public static final Field.Int64 POSITION = LAYOUT.addInt64("position");
+    public static final Field.Int64 TIME_MS = LAYOUT.addInt64("timeMs");
+    public static final Field.Int64 LAST_ORDER_ID = LAYOUT.addInt64("lastOrderId");
+    public static final Field.Int64 FILL_COUNT = LAYOUT.addInt64("fillCount");
+    public static final Field.Int32 SCAN_PHASE = LAYOUT.addInt32("scanPhase");
+    public static final Field.Int32 SCAN_CURSOR = LAYOUT.addInt32("scanCursor");
+    public static final Field.Uint8 IS_SCAN_REQUESTED = LAYOUT.addUint8("isScanRequested");
+    public static final Field.Uint8 ARE_WITHDRAWALS_PAUSED = LAYOUT.addUint8("areWithdrawalsPaused");
+    /** Identifies the present content of the deleveraging queues; it starts at 1. */
+    public static final Field.Int64 RANKING_NUMBER = LAYOUT.addInt64("rankingNumber");
+
+    public static final Field.Int64 LIQUIDATION_COUNT = LAYOUT.addInt64("liquidationCount");
+    public static final Field.Int64 BANKRUPTCY_COUNT = LAYOUT.addInt64("bankruptcyCount");
+    public static final Field.Int64 DELEVERAGE_COUNT = LAYOUT.addInt64("deleverageCount");
+    public static final Field.Int64 DEPOSIT_CURSOR = LAYOUT.addInt64("depositCursor");
+    public static final Field.Int64 DEPOSITED_TOTAL = LAYOUT.addInt64("depositedTotal");
+    public static final Field.Int64 WITHDRAWN_TOTAL = LAYOUT.addInt64("withdrawnTotal");
+    public static final Field.Int64 ADMIN_SEQUENCE = LAYOUT.addInt64("adminSequence");
+    public static final Field.Int64 DISCONNECT_GRACE_MS = LAYOUT.addInt64("disconnectGraceMs");
+    public static final Field.Int64 EPOCH_ANCHOR_TIME_MS = LAYOUT.addInt64("epochAnchorTimeMs");
+    public static final Field.Int64 EPOCH_LENGTH_MS = LAYOUT.addInt64("epochLengthMs");
+    public static final Field.Int64 GENESIS_EPOCH_LENGTH_MS = LAYOUT.addInt64("genesisEpochLengthMs");
+    public static final Field.Bytes ADMIN_PUBLIC_KEY = LAYOUT.addBytes("adminPublicKey", Genesis.PUBLIC_KEY_LENGTH);
+    public static final Field.Bytes EXCHANGE_ID = LAYOUT.addBytes("exchangeId", Genesis.MAX_EXCHANGE_ID_LENGTH);
+
+    public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields());
+
+    private GlobalRecord() {}
+}

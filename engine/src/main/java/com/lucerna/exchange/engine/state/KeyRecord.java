@@ -1,0 +1,38 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.memory.RecordList;
+import java.util.List;
+
+/** An API key. It holds no secret. */
+public final class KeyRecord {
+    public static final Layout LAYOUT = new Layout("key", 32);
+
+    /** 0 if the key was never issued. */
+    public static final Field.Int32 KEY_ID = LAYOUT.addInt32("keyId");
+
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    public static final Field.Uint8 SCOPES = LAYOUT.addUint8("scopes");
+    public static final Field.Uint8 IS_REVOKED = LAYOUT.addUint8("isRevoked");
+    /** Derived. */
+    public static final Field.Uint16 SESSION_COUNT = LAYOUT.addUint16("sessionCount");
+    /** Derived: the key's sessions, by session id. */
+    public static final RecordList SESSIONS = new RecordList(
+            LAYOUT.addInt32("firstSession"),
+            LAYOUT.addInt32("lastSession"),
+            SessionRecord.KEY_PREVIOUS,
+            SessionRecord.KEY_NEXT);
+
+    public static final RecordCodec CODEC = new RecordCodec(List.of(KEY_ID, ACCOUNT_ID, SCOPES, IS_REVOKED));
+
+    // The bits of the wire type Scopes.
+    public static final int READ_SCOPE = 1;
+    public static final int TRADE_SCOPE = 1 << 1;
+    public static final int WITHDRAW_SCOPE = 1 << 2;
+    public static final int ORACLE_SCOPE = 1 << 3;
+    public static final int ADMIN_SCOPE = 1 << 4;
+
+    private KeyRecord() {}
+}

@@ -1,0 +1,137 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.HashIndex;
+import com.lucerna.exchange.engine.memory.RecordList;
+import com.lucerna.exchange.engine.memory.SequentialIdIndex;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+
+/** The records of all known orders, their indexes by id and by client order id, and the FIFO of closed orders. */
+public final class KnownOrders {
+    private static final int MAX_RECORD_COUNT = EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_CLOSED_ORDERS + 2;
+    private static final RecordList CLOSED_ORDERS = new RecordList(
+            new Field.Int32("firstClosed", 0),
+            new Field.Int32("lastClosed", Integer.BYTES),
+            OrderRecord.ACCOUNT_PREVIOUS,
+            OrderRecord.ACCOUNT_NEXT);
+
+    public final Table table;
+    public final Table conditions;
+    public final SequentialIdIndex orderById;
+
+    private final HashIndex orderByClientId;
+    private final long hashSeed;
+    private final long closedListOwner;
+    private int closedCount;
+
+    KnownOrders(Store store) {
+        table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
+        conditions = new Table(store, ConditionRecord.LAYOUT, MAX_RECORD_COUNT);
+        orderById =
+                new SequentialIdIndex(store, table, OrderRecord.ORDER_ID, OrderRecord.ID_CHAIN_NEXT, MAX_RECORD_COUNT);
+        orderByClientId = new HashIndex(store, "client order id index", MAX_RECORD_COUNT);
+        hashSeed = store.getHashSeed();
+        closedListOwner = store.createRegion("closed order list", Long.BYTES).appendBytes(Long.BYTES);
+    }
+
+    /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
+    public long findByClientId(int accountId, long id) {
+        int hash = ClientOrderIds.computeHash(hashSeed, accountId, id);
+        long slot = orderByClientId.findFirstSlot(hash);
+        for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
+            long order = table.getRecord(HashIndex.getValue(slot));
+            if (OrderRecord.ACCOUNT_ID.get(order) == accountId
+                    && ClientOrderIds.areEqual(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order))) {
+                return order;
+            }
+        }
+        return NO_RECORD;
+    }
+
+    /** Returns the address where the search for a client order id starts, for prefetching. */
+    public long getClientIdSlot(int accountId, long id) {
+        return orderByClientId.getHomeSlot(ClientOrderIds.computeHash(hashSeed, accountId, id));
+    }
+
+    /** Returns the order's condition to read, which is the all-zero record if it has none. */
+    public long getCondition(long order) {
+        return conditions.getRecord(OrderRecord.CONDITION.get(order));
+    }
+
+    /** Returns the order's condition, and creates it if needed. A new one is writable. */
+    public long claimCondition(long order) {
+        if (OrderRecord.CONDITION.get(order) == NO_INDEX) {
+            long condition = conditions.allocateRecord();
+            ConditionRecord.ORDER_ID.set(condition, OrderRecord.ORDER_ID.get(order));
+            OrderRecord.CONDITION.set(order, conditions.getIndex(condition));
+        }
+        return getCondition(order);
+    }
+
+    public void indexOrder(long order) {
+        orderById.addRecord(order);
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
+            orderByClientId.addEntry(computeClientIdHash(order), table.getIndex(order));
+        }
+    }
+
+    /** Appends an indexed, closed order to the FIFO, and forgets the oldest if the FIFO is full. */
+    public void retainClosedOrder(long order) {
+        CLOSED_ORDERS.appendRecord(table, closedListOwner, order);
+        if (++closedCount > EngineLimits.MAX_CLOSED_ORDERS) {
+            forgetOldestClosedOrder();
+        }
+    }
+
+    public int getClosedCount() {
+        return closedCount;
+    }
+
+    /** Returns the index of the order that closed first, or 0. */
+    public int getOldestClosedIndex() {
+        return CLOSED_ORDERS.head().get(closedListOwner);
+    }
+
+    /** Forgets up to {@code maxCount} orders that closed at or before {@code closeTimeMs}. */
+    public void forgetClosedOrders(long closeTimeMs, int maxCount) {
+        for (int i = 0; i < maxCount && closedCount > 0; i++) {
+            if (OrderRecord.CLOSE_TIME_MS.get(table.getRecord(getOldestClosedIndex())) > closeTimeMs) {
+                return;
+            }
+            forgetOldestClosedOrder();
+        }
+    }
+
+    /** Frees an order that is in no index. */
+    void freeOrder(long order) {
+        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
+            conditions.freeRecord(getCondition(order));
+        }
+        table.freeRecord(order);
+    }
+
+    long getLiveBytes() {
+        return table.getLiveBytes()
+                + conditions.getLiveBytes()
+                + orderById.getLiveBytes()
+                + orderByClientId.getLiveBytes();
+    }
+
+    private void forgetOldestClosedOrder() {
+        long order = table.getRecord(getOldestClosedIndex());
+        CLOSED_ORDERS.removeRecord(table, closedListOwner, order);
+        closedCount--;
+        orderById.removeRecord(order);
+        orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
+        freeOrder(order);
+    }
+
+    private int computeClientIdHash(long order) {
+        return ClientOrderIds.computeHash(
+                hashSeed, OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order));
+    }
+}

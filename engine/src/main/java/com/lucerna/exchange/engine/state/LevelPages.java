@@ -1,0 +1,98 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.HashIndex;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordList;
+import com.lucerna.exchange.engine.memory.Region;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+
+/**
+ * The price levels of all books, in pages of 16 adjacent prices. A hash index finds a page, so an order at a price that
+ * is in use touches no tree. A level's id is its page's index times 16 plus its slot. All of it is derived state.
+ */
+final class LevelPages {
+    static final int SLOT_BITS = 4;
+    static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
+
+    private static final Layout PAGE = new Layout("level page", 32);
+    /** The book side's id and the page's first rank, in the high and low halves. */
+    static final Field.Int64 KEY = PAGE.addInt64("key");
+    /** Bit {@code slot} is set if that level has an order. */
+    static final Field.Int32 OCCUPIED_SLOTS = PAGE.addInt32("occupiedSlots");
+
+    private static final int LEVEL_BYTES = 16;
+    static final Field.Int64 TOTAL_LOTS = new Field.Int64("totalLots", 0);
+    static final RecordList QUEUE = new RecordList(
+            new Field.Int32("firstOrder", 8),
+            new Field.Int32("lastOrder", 12),
+            OrderRecord.LEVEL_PREVIOUS,
+            OrderRecord.LEVEL_NEXT);
+
+    private static final int MAX_PAGE_COUNT = (1 << 27) - 1;
+
+    private final Table pages;
+    private final Region levels;
+    private final long levelsAddress;
+    private final HashIndex pageByKey;
+    private final long hashSeed;
+    private long levelCount;
+
+    LevelPages(Store store) {
+        pages = new Table(store, PAGE, MAX_PAGE_COUNT);
+        levels = store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES);
+        levelsAddress = levels.getAddress();
+        pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
+        hashSeed = store.getHashSeed();
+    }
+
+    long getLevel(int levelId) {
+        return levelsAddress + (long) levelId * LEVEL_BYTES;
+    }
+
+    long getPage(int pageIndex) {
+        return pages.getRecord(pageIndex);
+    }
+
+    int findPageIndex(long key) {
+        int hash = computeHash(key);
+        for (long slot = pageByKey.findFirstSlot(hash);
+                slot != HashIndex.NO_SLOT;
+                slot = pageByKey.findNextSlot(slot, hash)) {
+            if (KEY.get(pages.getRecord(HashIndex.getValue(slot))) == key) {
+                return HashIndex.getValue(slot);
+            }
+        }
+        return NO_INDEX;
+    }
+
+    int createPage(long key) {
+        long page = pages.allocateRecord();
+        int pageIndex = pages.getIndex(page);
+        KEY.set(page, key);
+        levels.ensureUsed(((pageIndex + 1L) << SLOT_BITS) * LEVEL_BYTES);
+        pageByKey.addEntry(computeHash(key), pageIndex);
+        return pageIndex;
+    }
+
+    /** Frees a page whose levels are all empty, and therefore zero. */
+    void freePage(int pageIndex) {
+        pageByKey.removeEntry(computeHash(KEY.get(getPage(pageIndex))), pageIndex);
+        pages.freeRecord(getPage(pageIndex));
+    }
+
+    void addToLevelCount(int delta) {
+        levelCount += delta;
+    }
+
+    long getLiveBytes() {
+        return pages.getLiveBytes() + pageByKey.getLiveBytes() + levelCount * LEVEL_BYTES;
+    }
+
+    private int computeHash(long key) {
+        return (int) HashIndex.mixKey(hashSeed, key);
+    }
+}

@@ -1,0 +1,160 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+
+/** A listed market: its {@link MarketRecord} and what is derived from it and from its orders. */
+public final class Market {
+    /** The mark's envelope reaches 1/64 of the mark to each side. */
+    private static final int ENVELOPE_SHIFT = 6;
+
+    public final int id;
+    public final long record;
+    /** The value of one lot at one tick. */
+    public final long unit;
+
+    private final Table table;
+    private final BookSide bids;
+    private final BookSide asks;
+    private final SortedIndex risingTriggers;
+    private final SortedIndex fallingTriggers;
+    private final SortedIndex longQueue;
+    private final SortedIndex shortQueue;
+    private final long[] tierMinNotionals = new long[EngineLimits.MAX_TIERS];
+    private final long[] tierDeductions = new long[EngineLimits.MAX_TIERS];
+    private final int[] tierPpms = new int[EngineLimits.MAX_TIERS];
+    private int tierCount;
+    private int minMarkTicks;
+    private int maxMarkTicks;
+
+    Market(Table table, long record, BookSide bids, BookSide asks, Table treeNodes, Table queueNodes) {
+        this.table = table;
+        this.record = record;
+        this.bids = bids;
+        this.asks = asks;
+        id = MarketRecord.MARKET_ID.get(record);
+        unit = MarketRecord.computeUnit(
+                MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
+        risingTriggers = new SortedIndex(treeNodes);
+        fallingTriggers = new SortedIndex(treeNodes);
+        longQueue = new SortedIndex(queueNodes);
+        shortQueue = new SortedIndex(queueNodes);
+    }
+
+    public void prepareWrite() {
+        table.prepareWrite(record);
+    }
+
+    public BookSide getBook(int side) {
+        return side == Sides.BUY ? bids : asks;
+    }
+
+    /** Returns the untriggered orders of one kind. The key is (trigger price times the kind's sign, order id). */
+    public SortedIndex getTriggers(int triggerKind) {
+        return getTriggerSign(triggerKind) > 0 ? risingTriggers : fallingTriggers;
+    }
+
+    /** Returns +1 for a trigger at or above its price, and -1 for one at or below. */
+    public static long getTriggerSign(int triggerKind) {
+        return triggerKind == TriggerKind.MARK_AT_OR_ABOVE.value() ? 1 : -1;
+    }
+
+    /** Returns the ranked positions of one side. The key is (negated score, account id). */
+    public SortedIndex getDeleveragingQueue(int side) {
+        return side == Sides.BUY ? longQueue : shortQueue;
+    }
+
+    /** Adds a nonzero position to the deleveraging queue of its side, under its stored score. */
+    public void enqueuePosition(long position, int positionIndex) {
+        getDeleveragingQueue(Sides.getPositionSide(PositionRecord.LOTS.get(position)))
+                .addEntry(
+                        -PositionRecord.RANKING_SCORE.get(position),
+                        PositionRecord.ACCOUNT_ID.get(position),
+                        positionIndex);
+    }
+
+    public int getMarkTicks() {
+        return MarketRecord.MARK_PRICE_TICKS.get(record);
+    }
+
+    public boolean hasMode(MarketMode mode) {
+        return MarketRecord.MODE.get(record) == mode.value();
+    }
+
+    public boolean isFresh(long timeMs, long nowMs) {
+        long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);
+        return timeoutMs == 0 || nowMs - timeMs <= timeoutMs;
+    }
+
+    public boolean hasFreshIndex(long nowMs) {
+        return MarketRecord.INDEX_PRICE_TICKS.get(record) != 0
+                && isFresh(MarketRecord.INDEX_TIME_MS.get(record), nowMs);
+    }
+
+    public boolean isLive(long nowMs) {
+        return hasMode(MarketMode.OPEN) && hasFreshIndex(nowMs);
+    }
+
+    public boolean isValidPrice(long priceTicks) {
+        return priceTicks >= 1 && priceTicks <= MarketRecord.MAX_PRICE_TICKS.get(record);
+    }
+
+    public int clampPrice(long priceTicks) {
+        return Math.clamp(priceTicks, 1, MarketRecord.MAX_PRICE_TICKS.get(record));
+    }
+
+    /** Returns the highest price of a buy, or the lowest of a sell. */
+    public int getBandEdgeTicks(int side) {
+        long markTicks = getMarkTicks();
+        return clampPrice(markTicks
+                + Sides.getSign(side) * (markTicks * MarketRecord.PRICE_BAND_PPM.get(record) / Arithmetic.MILLION));
+    }
+
+    public long getNotional(long lots, long priceTicks) {
+        return lots * priceTicks * unit;
+    }
+
+    /** Returns the initial margin of {@code lots >= 0} at a mark. It never falls as either argument rises. */
+    public long computeMargin(long lots, int markTicks) {
+        long notional = getNotional(lots, markTicks);
+        int tier = tierCount - 1;
+        while (tier > 0 && tierMinNotionals[tier] > notional) {
+            tier--;
+        }
+        return Arithmetic.scalePpmUp(notional, tierPpms[tier]) - tierDeductions[tier];
+    }
+
+    public long computeMaintenanceMargin(long signedLots, int markTicks) {
+        return computeMargin(Math.abs(signedLots), markTicks) / 2;
+    }
+
+    /** Returns the lower end of the envelope that the mark stays in until the envelope version changes. */
+    public int getMinMarkTicks() {
+        return minMarkTicks;
+    }
+
+    public int getMaxMarkTicks() {
+        return maxMarkTicks;
+    }
+
+    void centerEnvelope() {
+        int markTicks = getMarkTicks();
+        minMarkTicks = markTicks - (markTicks >> ENVELOPE_SHIFT);
+        maxMarkTicks = (int)
+                Math.min((long) markTicks + (markTicks >> ENVELOPE_SHIFT), MarketRecord.MAX_PRICE_TICKS.get(record));
+    }
+
+    void loadTiers() {
+        tierCount = MarketRecord.TIER_COUNT.get(record);
+        for (int i = 0; i < tierCount; i++) {
+            tierMinNotionals[i] = MarketRecord.TIERS.get(i).minNotional().get(record);
+            tierPpms[i] = MarketRecord.TIERS.get(i).initialMarginPpm().get(record);
+            tierDeductions[i] = i == 0
+                    ? 0
+                    : tierDeductions[i - 1]
+                            + Arithmetic.scalePpmDown(tierMinNotionals[i], tierPpms[i] - tierPpms[i - 1]);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A market's parameters, prices and funding. */
+public final class MarketRecord {
+    public static final Layout LAYOUT = new Layout("market", 1024);
+
+    public static final Field.Uint16 MARKET_ID = LAYOUT.addUint16("marketId");
+    public static final Field.Uint8 MODE = LAYOUT.addUint8("mode");
+    /** Bit {@code side} is set if the deleveraging queue of that side's positions is requested. */
+    public static final Field.Uint8 REQUESTED_QUEUES = LAYOUT.addUint8("requestedQueues");
+
+    public static final Field.Int32 MARK_PRICE_TICKS = LAYOUT.addInt32("markPriceTicks");
+    public static final Field.Int64 SEQUENCE = LAYOUT.addInt64("sequence");
+    public static final Field.Int32 MAX_PRICE_TICKS = LAYOUT.addInt32("maxPriceTicks");
+    public static final Field.Int32 MAX_ORDER_LOTS = LAYOUT.addInt32("maxOrderLots");
+    public static final Field.Int32 MAX_POSITION_LOTS = LAYOUT.addInt32("maxPositionLots");
+    public static final Field.Int32 PRICE_BAND_PPM = LAYOUT.addInt32("priceBandPpm");
+    public static final Field.Int64 MAX_OPEN_INTEREST_LOTS = LAYOUT.addInt64("maxOpenInterestLots");
+    public static final Field.Int64 OPEN_INTEREST_LOTS = LAYOUT.addInt64("openInterestLots");
+    public static final Field.Int32 MAKER_FEE_PPM = LAYOUT.addInt32("makerFeePpm");
+    public static final Field.Int32 TAKER_FEE_PPM = LAYOUT.addInt32("takerFeePpm");
+    public static final Field.Int64 FUNDING_INDEX = LAYOUT.addInt64("fundingIndex");
+    public static final Field.Int32 LAST_PRICE_TICKS = LAYOUT.addInt32("lastPriceTicks");
+    public static final Field.Int32 INDEX_PRICE_TICKS = LAYOUT.addInt32("indexPriceTicks");
+    public static final Field.Int64 INDEX_TIME_MS = LAYOUT.addInt64("indexTimeMs");
+    public static final Field.Int64 INDEX_TIMEOUT_MS = LAYOUT.addInt64("indexTimeoutMs");
+    public static final Field.Int64 BASIS_MILLITICKS = LAYOUT.addInt64("basisMilliticks");
+    public static final Field.Int64 LAST_SAMPLE_SECOND = LAYOUT.addInt64("lastSampleSecond");
+    public static final Field.Int64 PREMIUM_SUM_PPB = LAYOUT.addInt64("premiumSumPpb");
+    public static final Field.Int64 PREMIUM_COUNT = LAYOUT.addInt64("premiumCount");
+    public static final Field.Int64 FUNDING_RATE_PPB = LAYOUT.addInt64("fundingRatePpb");
+    public static final Field.Int64 FUNDING_DUST = LAYOUT.addInt64("fundingDust");
+    public static final Field.Int64 NEXT_FUNDING_TIME_MS = LAYOUT.addInt64("nextFundingTimeMs");
+    public static final Field.Int64 FUNDING_INTERVAL_MS = LAYOUT.addInt64("fundingIntervalMs");
+    public static final Field.Int64 IMPACT_NOTIONAL = LAYOUT.addInt64("impactNotional");
+    public static final Field.Int64 TICK_SIZE_NANOS = LAYOUT.addInt64("tickSizeNanos");
+    public static final Field.Int64 LOT_SIZE_NANOS = LAYOUT.addInt64("lotSizeNanos");
+    public static final Field.Int32 LIQUIDATION_SLIPPAGE_PPM = LAYOUT.addInt32("liquidationSlippagePpm");
+    public static final Field.Int32 LIQUIDATION_PENALTY_PPM = LAYOUT.addInt32("liquidationPenaltyPpm");
+    public static final Field.Int32 MAX_FUNDING_RATE_PPM = LAYOUT.addInt32("maxFundingRatePpm");
+    public static final Field.Int32 MAX_BASIS_PPM = LAYOUT.addInt32("maxBasisPpm");
+    public static final Field.Int32 MIN_SOURCE_COUNT = LAYOUT.addInt32("minSourceCount");
+    public static final Field.Bytes SYMBOL = LAYOUT.addBytes("symbol", SetMarketDecoder.symbolLength());
+    public static final Field.Int32 TIER_COUNT = LAYOUT.addInt32("tierCount");
+    public static final Field.Int32 SOURCE_COUNT = LAYOUT.addInt32("sourceCount");
+
+    /** The fields of one margin tier. Unused tiers are zero. */
+    public record Tier(Field.Int64 minNotional, Field.Int32 initialMarginPpm) {}
+
+    /** The fields of one price source. Sources are sorted by key id, and unused ones are zero. */
+    public record Source(Field.Int32 keyId, Field.Int32 priceTicks, Field.Int64 timeMs) {}
+
+    public static final List<Tier> TIERS = IntStream.range(0, EngineLimits.MAX_TIERS)
+            .mapToObj(i -> new Tier(
+                    LAYOUT.addInt64("tier" + i + ".minNotional"), LAYOUT.addInt32("tier" + i + ".initialMarginPpm")))
+            .toList();
+    public static final List<Source> SOURCES = IntStream.range(0, EngineLimits.MAX_PRICE_SOURCES)
+            .mapToObj(i -> new Source(
+                    LAYOUT.addInt32("source" + i + ".keyId"),
+                    LAYOUT.addInt32("source" + i + ".priceTicks"),
+                    LAYOUT.addInt64("source" + i + ".timeMs")))
+            .toList();
+
+    public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields());
+
+    private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);
+
+    private MarketRecord() {}
+
+    /** Returns the value of one lot at one tick, or 0 unless that is an integer from 1 to 2^53. */
+    public static long computeUnit(long tickSizeNanos, long lotSizeNanos) {
+        BigInteger[] division = BigInteger.valueOf(tickSizeNanos)
+                .multiply(BigInteger.valueOf(lotSizeNanos))
+                .divideAndRemainder(NANOS_SQUARED_PER_CASH_UNIT);
+        boolean isValid = tickSizeNanos > 0
+                && lotSizeNanos > 0
+                && division[1].signum() == 0
+                && division[0].compareTo(BigInteger.valueOf(EngineLimits.MAX_NOTIONAL)) <= 0;
+        return isValid ? division[0].longValueExact() : 0;
+    }
+}

@@ -1,0 +1,151 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Store;
+import com.lucerna.exchange.engine.memory.Table;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The listed markets, and the versions that tell when per-account caches are out of date. */
+public final class Markets {
+    private static final int MAX_QUEUE_ENTRY_COUNT = 1 << 28;
+
+    public final Table table;
+
+    private final Table orders;
+    private final Table treeNodes;
+    private final Table queueNodes;
+    private final LevelPages levelPages;
+    private final @Nullable Market[] marketById = new Market[EngineLimits.MAX_MARKET_ID + 1];
+    private Market[] listedMarkets = {};
+    private int envelopeVersion = 1;
+    private int fundingVersion = 1;
+    private long nextFundingTimeMs = Engine.NO_DEADLINE;
+
+    Markets(Store store, Table orders, Table treeNodes) {
+        this.orders = orders;
+        this.treeNodes = treeNodes;
+        table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
+        queueNodes = SortedIndex.createNodeTable(store, MAX_QUEUE_ENTRY_COUNT);
+        levelPages = new LevelPages(store);
+    }
+
+    public @Nullable Market findMarket(int marketId) {
+        return marketId < marketById.length ? marketById[marketId] : null;
+    }
+
+    /** Returns a market that is known to be listed. */
+    public Market getMarket(int marketId) {
+        return Objects.requireNonNull(marketById[marketId]);
+    }
+
+    /** Returns the markets by id. The caller must not modify the array. */
+    public Market[] getListedMarkets() {
+        return listedMarkets;
+    }
+
+    /** Returns all markets for id 0, else the one market, or null if it is not listed. */
+    public Market @Nullable [] selectMarkets(int marketId) {
+        if (marketId == 0) {
+            return listedMarkets;
+        }
+        Market market = findMarket(marketId);
+        return market == null ? null : new Market[] {market};
+    }
+
+    /** Lists the market of a record whose id, tick size and lot size are set. */
+    public Market addMarket(long record) {
+        int marketId = MarketRecord.MARKET_ID.get(record);
+        BookSide bids = new BookSide(marketId, Sides.BUY, levelPages, orders, treeNodes);
+        BookSide asks = new BookSide(marketId, Sides.SELL, levelPages, orders, treeNodes);
+        Market market = new Market(table, record, bids, asks, treeNodes, queueNodes);
+        marketById[marketId] = market;
+        listedMarkets = Arrays.stream(marketById).filter(Objects::nonNull).toArray(Market[]::new);
+        return market;
+    }
+
+    /** Rebuilds what is derived from the market's parameters. */
+    public void reloadParameters(Market market) {
+        market.loadTiers();
+        renewEnvelopes();
+        updateNextFundingTime();
+    }
+
+    public void setMarkTicks(Market market, int markTicks) {
+        MarketRecord.MARK_PRICE_TICKS.set(market.record, markTicks);
+        if (markTicks < market.getMinMarkTicks() || markTicks > market.getMaxMarkTicks()) {
+            renewEnvelopes();
+        }
+    }
+
+    /** Returns a number that changes when a mark leaves its envelope, a tier changes or funding is applied. */
+    public int getEnvelopeVersion() {
+        return envelopeVersion;
+    }
+
+    /** Returns a number that changes when a funding index does. */
+    public int getFundingVersion() {
+        return fundingVersion;
+    }
+
+    public void setFundingIndex(Market market, long fundingIndex) {
+        MarketRecord.FUNDING_INDEX.set(market.record, fundingIndex);
+        fundingVersion++;
+        envelopeVersion++;
+    }
+
+    public long getNextFundingTimeMs() {
+        return nextFundingTimeMs;
+    }
+
+    public void updateNextFundingTime() {
+        nextFundingTimeMs = Engine.NO_DEADLINE;
+        for (Market market : listedMarkets) {
+            long timeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
+            nextFundingTimeMs = timeMs == 0 ? nextFundingTimeMs : Math.min(nextFundingTimeMs, timeMs);
+        }
+    }
+
+    public void discardDeleveragingQueues() {
+        if (queueNodes.getIndexLimit() > 1) {
+            for (Market market : listedMarkets) {
+                market.getDeleveragingQueue(Sides.BUY).discardEntries();
+                market.getDeleveragingQueue(Sides.SELL).discardEntries();
+            }
+            queueNodes.discardRecords();
+        }
+    }
+
+    public long countRestingOrders() {
+        long orderCount = 0;
+        for (Market market : listedMarkets) {
+            orderCount += market.getBook(Sides.BUY).getOrderCount();
+            orderCount += market.getBook(Sides.SELL).getOrderCount();
+        }
+        return orderCount;
+    }
+
+    /** Returns the address of a level of any book, for prefetching. */
+    public long getLevel(int levelId) {
+        return levelPages.getLevel(levelId);
+    }
+
+    /** Returns the index of the last order of a level of any book, for prefetching. */
+    public int getLastOrderIndex(int levelId) {
+        return LevelPages.QUEUE.tail().get(levelPages.getLevel(levelId));
+    }
+
+    long getLiveBytes() {
+        return table.getLiveBytes() + queueNodes.getLiveBytes() + levelPages.getLiveBytes();
+    }
+
+    /** Centers every envelope, not only the one that was left, so that a drift of all markets invalidates once. */
+    private void renewEnvelopes() {
+        envelopeVersion++;
+        for (Market market : listedMarkets) {
+            market.centerEnvelope();
+        }
+    }
+}

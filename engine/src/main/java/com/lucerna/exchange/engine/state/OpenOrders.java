@@ -1,0 +1,282 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+
+/**
+ * Keeps everything that is derived from open orders consistent: the books, each position's lists and sums, and the
+ * indexes of expiries, triggers and voided orders. It emits no events.
+ */
+public final class OpenOrders {
+    private final KnownOrders knownOrders;
+    private final Table orders;
+    private final Accounts accounts;
+    private final SortedIndex orderByExpiry;
+    /** The key is (account id, 2 * market id + side), and the value the position. */
+    private final SortedIndex voidedSides;
+
+    private int openCount;
+
+    OpenOrders(KnownOrders knownOrders, Accounts accounts, Table treeNodes) {
+        this.knownOrders = knownOrders;
+        this.accounts = accounts;
+        orders = knownOrders.table;
+        orderByExpiry = new SortedIndex(treeNodes);
+        voidedSides = new SortedIndex(treeNodes);
+    }
+
+    public int getOpenCount() {
+        return openCount;
+    }
+
+    public long getPosition(long order) {
+        return accounts.positions.getRecord(OrderRecord.POSITION.get(order));
+    }
+
+    /** Returns whether a mass cancel has covered an open order. */
+    public boolean isVoided(long order) {
+        long position = getPosition(order);
+        int side = OrderRecord.getSide(order);
+        return PositionRecord.getVoidReason(position, side) != 0
+                && OrderRecord.ORDER_ID.get(order) <= PositionRecord.getVoidOrderId(position, side);
+    }
+
+    public boolean isVoidedOrExpired(long order, long nowMs) {
+        return isVoided(order)
+                || (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY) && getExpiryMs(order) <= nowMs);
+    }
+
+    /** Returns the status that results and queries show for a known order: a voided one counts as cancelled. */
+    public int getVisibleStatus(long order) {
+        return OrderRecord.isOpen(order) && isVoided(order)
+                ? OrderRecord.STATUS_CANCELLED
+                : OrderRecord.getStatus(order);
+    }
+
+    public long getNextExpiryMs() {
+        return orderByExpiry.isEmpty() ? Engine.NO_DEADLINE : orderByExpiry.getFirstMajor();
+    }
+
+    /** Returns the expired or voided order that is removed next, or no record. */
+    public long findNextRemoval(long nowMs) {
+        if (!orderByExpiry.isEmpty() && orderByExpiry.getFirstMajor() <= nowMs) {
+            return orders.getRecord(orderByExpiry.getFirstValue());
+        }
+        long position = accounts.positions.getRecord(voidedSides.getFirstValue());
+        int side = (int) voidedSides.getFirstMinor() & 1;
+        return PositionRecord.ORDERS.findFirst(orders, PositionRecord.getSideBlock(position, side));
+    }
+
+    /** Opens a writable order that has the highest id of its position. Its condition, if any, must be set. */
+    public void openOrder(long order, Market market, int status) {
+        OrderRecord.setStatus(order, status);
+        linkOrder(order);
+        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
+            indexCondition(order, market);
+        }
+    }
+
+    /** The part of {@link #openOrder} that does not depend on the condition. */
+    public void linkOrder(long order) {
+        knownOrders.indexOrder(order);
+        long sideBlock = getSideBlock(order);
+        PositionRecord.ORDERS.appendRecord(orders, sideBlock, order);
+        PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, isVoided(order) ? 0 : 1);
+        AccountRecord.OPEN_ORDER_COUNT.add(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), 1);
+        openCount++;
+    }
+
+    /** The other part of {@link #openOrder}. */
+    public void indexCondition(long order, Market market) {
+        long orderId = OrderRecord.ORDER_ID.get(order);
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
+            orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
+        }
+        if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
+            getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
+        }
+    }
+
+    /** Turns an untriggered order into a writable open one that does not rest yet. */
+    public void releaseTrigger(long order, Market market) {
+        orders.prepareWrite(order);
+        getTriggers(order, market).removeEntry(getTriggerKey(order), OrderRecord.ORDER_ID.get(order));
+        OrderRecord.setStatus(order, OrderRecord.STATUS_OPEN);
+    }
+
+    public void addToBook(long order, Market market) {
+        market.getBook(OrderRecord.getSide(order)).appendOrder(order);
+        if (isVoided(order)) {
+            return;
+        }
+        long sideBlock = getSideBlock(order);
+        if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
+            int firstIndex = PositionRecord.FIRST_REDUCE_ONLY.get(sideBlock);
+            ConditionRecord.NEXT_REDUCE_ONLY.set(knownOrders.claimCondition(order), firstIndex);
+            PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, orders.getIndex(order));
+        } else {
+            PositionRecord.OPEN_LOTS.add(sideBlock, OrderRecord.getRemainingLots(order));
+        }
+    }
+
+    public void removeFromBook(long order, Market market) {
+        market.getBook(OrderRecord.getSide(order)).removeOrder(order);
+        if (isVoided(order)) {
+            return;
+        }
+        if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
+            unlinkReduceOnly(order);
+        } else {
+            PositionRecord.OPEN_LOTS.add(getSideBlock(order), -OrderRecord.getRemainingLots(order));
+        }
+    }
+
+    /** Lowers the quantity of a resting order that is not voided. It keeps its priority. */
+    public void reduceQuantity(long order, Market market, int lots) {
+        orders.prepareWrite(order);
+        OrderRecord.QUANTITY_LOTS.add(order, -lots);
+        releaseLots(order, market, lots);
+    }
+
+    /** Records a fill of an order that is not voided. */
+    public void fillOrder(long order, Market market, int lots, int priceTicks) {
+        orders.prepareWrite(order);
+        OrderRecord.FILLED_LOTS.add(order, lots);
+        OrderRecord.FILLED_NOTIONAL.add(order, market.getNotional(lots, priceTicks));
+        if (OrderRecord.isResting(order)) {
+            releaseLots(order, market, lots);
+        }
+    }
+
+    /** Closes an open or executing order. Unless it has a client order id, its record is freed. */
+    public void closeOrder(long order, Market market, int status, long nowMs) {
+        boolean isIndexed = OrderRecord.getStatus(order) != OrderRecord.STATUS_NONE;
+        orders.prepareWrite(order);
+        if (isIndexed) {
+            unlinkOrder(order, market);
+        }
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
+            OrderRecord.setStatus(order, status);
+            OrderRecord.CLOSE_TIME_MS.set(order, nowMs);
+            if (!isIndexed) {
+                knownOrders.indexOrder(order);
+            }
+            knownOrders.retainClosedOrder(order);
+            return;
+        }
+        if (isIndexed) {
+            knownOrders.orderById.removeRecord(order);
+        }
+        knownOrders.freeOrder(order);
+    }
+
+    /** Voids one side of a position in O(log n), and returns the number of orders that were not voided yet. */
+    public int voidOrders(long position, int side, OrderReason reason, long lastOrderId) {
+        long sideBlock = PositionRecord.getSideBlock(position, side);
+        int orderCount = PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock);
+        if (orderCount > 0) {
+            if (PositionRecord.getVoidReason(position, side) == 0) {
+                indexVoidedSide(position, side);
+            }
+            accounts.positions.prepareWrite(position);
+            PositionRecord.setVoided(position, side, reason.value(), lastOrderId);
+            PositionRecord.ACTIVE_ORDER_COUNT.set(sideBlock, 0);
+            PositionRecord.OPEN_LOTS.set(sideBlock, 0);
+            PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
+        }
+        return orderCount;
+    }
+
+    public void indexVoidedSide(long position, int side) {
+        voidedSides.addEntry(
+                PositionRecord.ACCOUNT_ID.get(position),
+                getSideKey(position, side),
+                accounts.positions.getIndex(position));
+    }
+
+    /** Returns one of the side's resting reduce-only orders that are not voided, or no record. */
+    public long findFirstReduceOnly(long position, int side) {
+        return orders.findRecord(PositionRecord.FIRST_REDUCE_ONLY.get(PositionRecord.getSideBlock(position, side)));
+    }
+
+    public long findNextReduceOnly(long order) {
+        return orders.findRecord(ConditionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getCondition(order)));
+    }
+
+    private void unlinkOrder(long order, Market market) {
+        if (OrderRecord.isResting(order)) {
+            removeFromBook(order, market);
+        } else if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
+            releaseTrigger(order, market);
+        }
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
+            orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
+        }
+        long sideBlock = getSideBlock(order);
+        PositionRecord.ORDERS.removeRecord(orders, sideBlock, order);
+        AccountRecord.OPEN_ORDER_COUNT.add(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), -1);
+        openCount--;
+        if (isVoided(order)) {
+            endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
+        } else {
+            PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, -1);
+        }
+    }
+
+    /** Voided orders are a prefix of the side's list, because the list is in id order. */
+    private void endMassCancelIfDone(long position, int side) {
+        long firstOrder = PositionRecord.ORDERS.findFirst(orders, PositionRecord.getSideBlock(position, side));
+        if (firstOrder == NO_RECORD || !isVoided(firstOrder)) {
+            voidedSides.removeEntry(PositionRecord.ACCOUNT_ID.get(position), getSideKey(position, side));
+            accounts.positions.prepareWrite(position);
+            PositionRecord.setVoided(position, side, 0, 0);
+        }
+    }
+
+    private void unlinkReduceOnly(long order) {
+        int nextIndex = ConditionRecord.NEXT_REDUCE_ONLY.get(knownOrders.getCondition(order));
+        long predecessor = findFirstReduceOnly(getPosition(order), OrderRecord.getSide(order));
+        if (predecessor == order) {
+            PositionRecord.FIRST_REDUCE_ONLY.set(getSideBlock(order), nextIndex);
+            return;
+        }
+        while (findNextReduceOnly(predecessor) != order) {
+            predecessor = findNextReduceOnly(predecessor);
+        }
+        ConditionRecord.NEXT_REDUCE_ONLY.set(knownOrders.getCondition(predecessor), nextIndex);
+    }
+
+    private void releaseLots(long order, Market market, int lots) {
+        market.getBook(OrderRecord.getSide(order)).reduceLevel(order, lots);
+        if (!OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
+            PositionRecord.OPEN_LOTS.add(getSideBlock(order), -lots);
+        }
+    }
+
+    private long getSideBlock(long order) {
+        return PositionRecord.getSideBlock(getPosition(order), OrderRecord.getSide(order));
+    }
+
+    private static long getSideKey(long position, int side) {
+        return 2L * PositionRecord.MARKET_ID.get(position) + side;
+    }
+
+    private long getExpiryMs(long order) {
+        return ConditionRecord.EXPIRE_TIME_MS.get(knownOrders.getCondition(order));
+    }
+
+    private SortedIndex getTriggers(long order, Market market) {
+        return market.getTriggers(ConditionRecord.TRIGGER_KIND.get(knownOrders.getCondition(order)));
+    }
+
+    private long getTriggerKey(long order) {
+        long condition = knownOrders.getCondition(order);
+        return Market.getTriggerSign(ConditionRecord.TRIGGER_KIND.get(condition))
+                * ConditionRecord.TRIGGER_PRICE_TICKS.get(condition);
+    }
+}

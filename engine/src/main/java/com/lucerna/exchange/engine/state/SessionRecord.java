@@ -1,0 +1,57 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.memory.RecordList;
+import java.util.List;
+
+/** A session, whose id is its index. A request touches only the first cache line. */
+public final class SessionRecord {
+    public static final Layout LAYOUT = new Layout("session", 128);
+
+    public static final Field.Int32 SESSION_ID = LAYOUT.addInt32("sessionId");
+    public static final Field.Int32 CONNECTION_ID = LAYOUT.addInt32("connectionId");
+    public static final Field.Int64 LAST_SEQUENCE = LAYOUT.addInt64("lastSequence");
+    public static final Field.Int64 CONFIRMED_SEQUENCE = LAYOUT.addInt64("confirmedSequence");
+    public static final Field.Int32 KEY_ID = LAYOUT.addInt32("keyId");
+    /** Derived from the key, like the scopes. */
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+
+    public static final Field.Uint8 SCOPES = LAYOUT.addUint8("scopes");
+    public static final Field.Uint8 IS_CONNECTED = LAYOUT.addUint8("isConnected");
+    public static final Field.Uint16 SHARD_ID = LAYOUT.addUint16("shardId");
+    /** The stored results, by sequence number. A snapshot follows {@code RESULT_COUNT} links from the first. */
+    public static final RecordList RESULTS = new RecordList(
+            LAYOUT.addInt32("firstResult"), LAYOUT.addInt32("lastResult"), ResultRecord.PREVIOUS, ResultRecord.NEXT);
+
+    public static final Field.Int32 RESULT_COUNT = LAYOUT.addInt32("resultCount");
+    /** Derived: where the last search for a stored result ended. */
+    static final Field.Int32 RESULT_HINT = LAYOUT.addInt32("resultHint");
+
+    public static final Field.Int64 CONNECTION_NUMBER = LAYOUT.addInt64("connectionNumber");
+    public static final Field.Int64 LOGIN_ID = LAYOUT.addInt64("loginId");
+    public static final Field.Int64 TIMER_DEADLINE_MS = LAYOUT.addInt64("timerDeadlineMs");
+    public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
+    public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
+    public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
+    static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");
+    static final Field.Int32 KEY_NEXT = LAYOUT.addInt32("keyNext");
+
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+            SESSION_ID,
+            KEY_ID,
+            SLOT,
+            CONNECTION_ID,
+            CONNECTION_NUMBER,
+            LOGIN_ID,
+            IS_CONNECTED,
+            SHARD_ID,
+            CANCEL_ON_DISCONNECT,
+            IS_TIMER_ARMED,
+            TIMER_DEADLINE_MS,
+            LAST_SEQUENCE,
+            CONFIRMED_SEQUENCE));
+
+    private SessionRecord() {}
+}

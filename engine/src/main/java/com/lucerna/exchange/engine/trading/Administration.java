@@ -1,0 +1,225 @@
+package com.lucerna.exchange.engine.trading;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.protocol.AdminSignatureInput;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
+import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
+import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
+import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** Verifies and executes the administrator's signed command lists. */
+final class Administration {
+    private static final long MAX_FUNDING_RATE_PPB = 50_000_000;
+    private static final long MAX_ANCHOR_TIME_MS = 1L << 60;
+    private static final long MIN_EPOCH_LENGTH_MS = 100;
+    private static final long MAX_EPOCH_LENGTH_MS = 86_400_000;
+    private static final long MAX_GRACE_MS = 3_600_000;
+
+    private final ExchangeState state;
+    private final UnsafeBuffer inputBytes;
+    private final SignatureVerifier verifier;
+    private final Connections connections;
+    private final PriceOracle oracle;
+    private final Funding funding;
+    private final MarketListing listing;
+    private final EventWriter events;
+
+    Administration(
+            ExchangeState state,
+            InputBuffer input,
+            SignatureVerifier verifier,
+            Connections connections,
+            PriceOracle oracle,
+            Funding funding,
+            EventWriter events) {
+        this.state = state;
+        this.verifier = verifier;
+        this.connections = connections;
+        this.oracle = oracle;
+        this.funding = funding;
+        this.events = events;
+        inputBytes = input.bytes;
+        listing = new MarketListing(state, funding);
+    }
+
+    /** Handles the well-formed Administer at {@code offset}. */
+    ResultCode executeCommands(int senderKeyId, int offset, CommandResult result) {
+        AdministerDecoder administer = wrapDecoder(new AdministerDecoder(), offset);
+        int listOffset = administer.limit() + AdministerDecoder.commandsHeaderLength();
+        int commandCount = MessageList.countMessages(inputBytes, listOffset, administer.commandsLength());
+        if (commandCount < 0) {
+            return ResultCode.MALFORMED;
+        }
+        if (administer.adminSequence() <= GlobalRecord.ADMIN_SEQUENCE.get(state.global)) {
+            return ResultCode.STALE_ADMIN_SEQUENCE;
+        }
+        if (!isSigned(administer)) {
+            return ResultCode.BAD_SIGNATURE;
+        }
+        GlobalRecord.ADMIN_SEQUENCE.set(state.global, administer.adminSequence());
+        for (int i = 0, itemOffset = listOffset; i < commandCount; i++) {
+            ResultCode code = executeCommand(
+                    senderKeyId,
+                    itemOffset + MessageList.LENGTH_BYTES,
+                    MessageList.getMessageLength(inputBytes, itemOffset));
+            if (code != ResultCode.OK) {
+                return code;
+            }
+            result.setValue(i + 1);
+            itemOffset = MessageList.getNextItemOffset(inputBytes, itemOffset);
+        }
+        return ResultCode.OK;
+    }
+
+    private boolean isSigned(AdministerDecoder administer) {
+        byte[] signature = new byte[AdministerDecoder.signatureLength()];
+        administer.getSignature(signature, 0, signature.length);
+        byte[] commands = new byte[administer.commandsLength()];
+        administer.getCommands(commands, 0, commands.length);
+        Genesis genesis = state.readGenesis();
+        byte[] message = AdminSignatureInput.encode(genesis.getExchangeId(), administer.adminSequence(), commands);
+        return verifier.verifySignature(genesis.getAdminPublicKey(), message, signature);
+    }
+
+    private ResultCode executeCommand(int senderKeyId, int offset, int length) {
+        return switch (MessageFormat.classifyMessage(MessageFormat.Role.ADMIN_COMMAND, inputBytes, offset, length)) {
+            case SetAccountDecoder.TEMPLATE_ID -> setAccount(wrapDecoder(new SetAccountDecoder(), offset));
+            case IssueKeyDecoder.TEMPLATE_ID -> issueKey(wrapDecoder(new IssueKeyDecoder(), offset));
+            case RevokeKeyDecoder.TEMPLATE_ID ->
+                revokeKey(wrapDecoder(new RevokeKeyDecoder(), offset).keyId(), senderKeyId);
+            case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(wrapDecoder(new SetMarketDecoder(), offset));
+            case SetMarketModeDecoder.TEMPLATE_ID -> setMarketMode(wrapDecoder(new SetMarketModeDecoder(), offset));
+            case SettleFundingDecoder.TEMPLATE_ID -> settleFunding(wrapDecoder(new SettleFundingDecoder(), offset));
+            case SetEpochScheduleDecoder.TEMPLATE_ID ->
+                setEpochSchedule(wrapDecoder(new SetEpochScheduleDecoder(), offset));
+            case SetWithdrawalsPausedDecoder.TEMPLATE_ID -> {
+                GlobalRecord.ARE_WITHDRAWALS_PAUSED.set(
+                        state.global,
+                        wrapDecoder(new SetWithdrawalsPausedDecoder(), offset).isPausedRaw());
+                yield ResultCode.OK;
+            }
+            case SetDisconnectGraceDecoder.TEMPLATE_ID ->
+                setDisconnectGrace(
+                        wrapDecoder(new SetDisconnectGraceDecoder(), offset).graceMs());
+            default -> ResultCode.MALFORMED;
+        };
+    }
+
+    private ResultCode setAccount(SetAccountDecoder command) {
+        if (!Accounts.isValidId(command.accountId())
+                || command.maxOpenOrders() < 0
+                || command.requestsPerSecond() < 0) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        long account = state.accounts.claimAccount(command.accountId());
+        AccountRecord.MAX_OPEN_ORDERS.set(account, command.maxOpenOrders());
+        AccountRecord.REQUESTS_PER_SECOND.set(account, command.requestsPerSecond());
+        return ResultCode.OK;
+    }
+
+    private ResultCode issueKey(IssueKeyDecoder command) {
+        if (!Sessions.isValidKeyId(command.keyId()) || command.scopes().isEmpty()) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
+            return ResultCode.ALREADY_EXISTS;
+        }
+        if (!state.accounts.hasAccount(command.accountId())) {
+            return ResultCode.UNKNOWN_ACCOUNT;
+        }
+        state.sessions.createKey(
+                command.keyId(), command.accountId(), command.scopes().getRaw());
+        return ResultCode.OK;
+    }
+
+    private ResultCode revokeKey(int keyId, int senderKeyId) {
+        long key = state.sessions.findKey(keyId);
+        if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
+            return ResultCode.UNKNOWN_KEY;
+        }
+        if (keyId == senderKeyId) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        state.sessions.keys.prepareWrite(key);
+        KeyRecord.IS_REVOKED.set(key, 1);
+        oracle.dropSources(keyId);
+        connections.endSessionsOfKey(key);
+        return ResultCode.OK;
+    }
+
+    private ResultCode setMarketMode(SetMarketModeDecoder command) {
+        Market[] markets = state.markets.selectMarkets(command.marketId());
+        if (markets == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        for (Market market : markets) {
+            market.prepareWrite();
+            MarketRecord.MODE.set(market.record, command.modeRaw());
+            events.emitPriceEvent(market);
+        }
+        state.requestRiskScan();
+        return ResultCode.OK;
+    }
+
+    private ResultCode settleFunding(SettleFundingDecoder command) {
+        Market[] markets = state.markets.selectMarkets(command.marketId());
+        if (markets == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        if (!isInRange(command.ratePpb(), -MAX_FUNDING_RATE_PPB, MAX_FUNDING_RATE_PPB)) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        for (Market market : markets) {
+            funding.applyRate(market, command.ratePpb());
+        }
+        return ResultCode.OK;
+    }
+
+    private ResultCode setEpochSchedule(SetEpochScheduleDecoder command) {
+        if (!isInRange(command.anchorTimeMs(), 0, MAX_ANCHOR_TIME_MS)
+                || !isInRange(command.epochLengthMs(), MIN_EPOCH_LENGTH_MS, MAX_EPOCH_LENGTH_MS)) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        GlobalRecord.EPOCH_ANCHOR_TIME_MS.set(state.global, command.anchorTimeMs());
+        GlobalRecord.EPOCH_LENGTH_MS.set(state.global, command.epochLengthMs());
+        return ResultCode.OK;
+    }
+
+    private ResultCode setDisconnectGrace(long graceMs) {
+        if (!isInRange(graceMs, 0, MAX_GRACE_MS)) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        GlobalRecord.DISCONNECT_GRACE_MS.set(state.global, graceMs);
+        return ResultCode.OK;
+    }
+
+    static boolean isInRange(long value, long minValue, long maxValue) {
+        return value >= minValue && value <= maxValue;
+    }
+
+    private <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder, int offset) {
+        return Messages.wrapDecoder(decoder, inputBytes, offset);
+    }
+}

@@ -1,0 +1,127 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Wires the rules to one state, and runs the steps of a batch. */
+public final class BatchExecutor {
+    private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
+    private static final int MAX_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
+
+    private final ExchangeState state;
+    private final InputBuffer input;
+    private final EventWriter events;
+    private final Ledger ledger;
+    private final OrderRemover remover;
+    private final Triggers triggers;
+    private final MassCancels massCancels;
+    private final Funding funding;
+    private final RiskScan riskScan;
+    private final Connections connections;
+    private final RequestSequencer sequencer;
+    private final SourceInputDecoder source = new SourceInputDecoder();
+    private final LoginInputDecoder login = new LoginInputDecoder();
+    private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
+    private final DepositInputDecoder deposit = new DepositInputDecoder();
+    private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
+    private int shardId;
+
+    public BatchExecutor(ExchangeState state, SignatureVerifier verifier) {
+        this.state = state;
+        input = new InputBuffer(state.store);
+        events = new EventWriter(state);
+        CommandResult result = new CommandResult();
+        MarginCalculator margin = new MarginCalculator(state);
+        ledger = new Ledger(state, margin, events);
+        remover = new OrderRemover(state, events, result);
+        Matcher matcher = new Matcher(state, margin, ledger, remover, events, result);
+        EntryChecks entryChecks = new EntryChecks(state, margin);
+        triggers = new Triggers(state, entryChecks, matcher, remover);
+        massCancels = new MassCancels(state, remover, result);
+        funding = new Funding(state, events);
+        riskScan = new RiskScan(
+                state, margin, ledger, remover, new Liquidator(state, margin, ledger, matcher, remover, events));
+        connections = new Connections(state, events);
+        PriceOracle oracle = new PriceOracle(state, funding, events);
+        OrderCommands orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result);
+        Administration administration =
+                new Administration(state, input, verifier, connections, oracle, funding, events);
+        CommandDispatcher dispatcher = new CommandDispatcher(
+                state, input, orders, massCancels, ledger, oracle, triggers, administration, result);
+        sequencer = new RequestSequencer(state, input, connections, dispatcher, events, result);
+    }
+
+    /** See {@link Engine#execute}. */
+    public void executeBatch(
+            long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
+        input.loadBytes(inputs, offset, length);
+        events.setOutput(output);
+        state.globalTable.prepareWrite(state.global);
+        GlobalRecord.POSITION.set(state.global, position);
+        GlobalRecord.TIME_MS.set(state.global, Math.max(timeMs, state.getNowMs()));
+
+        funding.applyScheduledFunding();
+        massCancels.fireDueTimers();
+        if (MessageList.countMessages(input.bytes, 0, length) > 0) {
+            executeInputs(length);
+        }
+        remover.removeDueOrders();
+        triggers.fireDueOrders();
+        riskScan.runSlice();
+        state.knownOrders.forgetClosedOrders(
+                state.getNowMs() - CLOSED_ORDER_RETENTION_MS, MAX_FORGOTTEN_ORDERS_PER_BATCH);
+    }
+
+    public boolean hasPendingWork() {
+        return riskScan.hasWork()
+                || state.timers.isDue(state.getNowMs())
+                || remover.hasDueRemovals()
+                || triggers.hasDueOrders();
+    }
+
+    public long getNextDeadlineMs() {
+        return Math.min(
+                Math.min(state.timers.getNextDeadlineMs(), state.openOrders.getNextExpiryMs()),
+                state.markets.getNextFundingTimeMs());
+    }
+
+    private void executeInputs(int length) {
+        shardId = 0;
+        for (int itemOffset = 0; itemOffset < length; ) {
+            int messageLength = MessageList.getMessageLength(input.bytes, itemOffset);
+            executeInput(itemOffset + MessageList.LENGTH_BYTES, messageLength);
+            itemOffset += MessageList.LENGTH_BYTES + messageLength;
+        }
+    }
+
+    private void executeInput(int offset, int length) {
+        UnsafeBuffer bytes = input.bytes;
+        switch (MessageFormat.classifyMessage(MessageFormat.Role.INPUT, bytes, offset, length)) {
+            case RequestsInputDecoder.TEMPLATE_ID -> sequencer.handleRequests(offset, shardId);
+            case SourceInputDecoder.TEMPLATE_ID ->
+                shardId = Messages.wrapDecoder(source, bytes, offset).shardId();
+            case LoginInputDecoder.TEMPLATE_ID ->
+                connections.logIn(Messages.wrapDecoder(login, bytes, offset), shardId);
+            case DisconnectInputDecoder.TEMPLATE_ID ->
+                connections.disconnectSession(Messages.wrapDecoder(disconnect, bytes, offset));
+            case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(Messages.wrapDecoder(deposit, bytes, offset));
+            case ShardLostInputDecoder.TEMPLATE_ID ->
+                connections.endSessionsOfShard(
+                        Messages.wrapDecoder(shardLost, bytes, offset).shardId());
+            default -> {}
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Checks a command's format and its key's scope, and passes it to its rules. */
+final class CommandDispatcher {
+    private final ExchangeState state;
+    private final UnsafeBuffer inputBytes;
+    private final OrderCommands orders;
+    private final MassCancels massCancels;
+    private final Ledger ledger;
+    private final PriceOracle oracle;
+    private final Triggers triggers;
+    private final Administration administration;
+    private final CommandResult result;
+    private final MassCancelDecoder massCancel = new MassCancelDecoder();
+    private final SetDeadManSwitchDecoder deadManSwitch = new SetDeadManSwitchDecoder();
+    private final WithdrawDecoder withdraw = new WithdrawDecoder();
+    private final ReportPricesDecoder reportPrices = new ReportPricesDecoder();
+
+    CommandDispatcher(
+            ExchangeState state,
+            InputBuffer input,
+            OrderCommands orders,
+            MassCancels massCancels,
+            Ledger ledger,
+            PriceOracle oracle,
+            Triggers triggers,
+            Administration administration,
+            CommandResult result) {
+        this.state = state;
+        this.orders = orders;
+        this.massCancels = massCancels;
+        this.ledger = ledger;
+        this.oracle = oracle;
+        this.triggers = triggers;
+        this.administration = administration;
+        this.result = result;
+        inputBytes = input.bytes;
+    }
+
+    ResultCode executeCommand(long session, int offset, int length) {
+        int templateId = MessageFormat.classifyMessage(MessageFormat.Role.COMMAND, inputBytes, offset, length);
+        if (templateId == MessageFormat.MALFORMED) {
+            return ResultCode.MALFORMED;
+        }
+        int accountId = SessionRecord.ACCOUNT_ID.get(session);
+        int scope = getRequiredScope(templateId);
+        if ((SessionRecord.SCOPES.get(session) & scope) == 0
+                || (scope == KeyRecord.TRADE_SCOPE && accountId <= Limits.FEE_ACCOUNT_ID)) {
+            return ResultCode.NOT_PERMITTED;
+        }
+        return switch (templateId) {
+            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
+                orders.placeOrder(accountId, offset, templateId == PlaceConditionalOrderDecoder.TEMPLATE_ID);
+            case CancelOrderDecoder.TEMPLATE_ID -> orders.cancelOrder(accountId, offset);
+            case AmendOrderDecoder.TEMPLATE_ID -> orders.amendOrder(accountId, offset);
+            default -> executeRareCommand(session, accountId, templateId, offset);
+        };
+    }
+
+    /** Separate from the order commands, so that the JIT compiler spends its inlining budget on those. */
+    private ResultCode executeRareCommand(long session, int accountId, int templateId, int offset) {
+        return switch (templateId) {
+            case MassCancelDecoder.TEMPLATE_ID ->
+                massCancels.cancelOrders(accountId, Messages.wrapDecoder(massCancel, inputBytes, offset));
+            case SetDeadManSwitchDecoder.TEMPLATE_ID ->
+                massCancels.setDeadManSwitch(accountId, Messages.wrapDecoder(deadManSwitch, inputBytes, offset));
+            case WithdrawDecoder.TEMPLATE_ID ->
+                ledger.withdrawCash(
+                        state.accounts.getAccount(accountId),
+                        Messages.wrapDecoder(withdraw, inputBytes, offset).amount(),
+                        result);
+            case ReportPricesDecoder.TEMPLATE_ID -> {
+                triggers.recheckMarkets();
+                yield oracle.reportPrices(
+                        SessionRecord.KEY_ID.get(session),
+                        Messages.wrapDecoder(reportPrices, inputBytes, offset),
+                        result);
+            }
+            case AdministerDecoder.TEMPLATE_ID -> {
+                triggers.recheckMarkets();
+                yield administration.executeCommands(SessionRecord.KEY_ID.get(session), offset, result);
+            }
+            default -> ResultCode.MALFORMED;
+        };
+    }
+
+    private static int getRequiredScope(int templateId) {
+        return switch (templateId) {
+            case WithdrawDecoder.TEMPLATE_ID -> KeyRecord.WITHDRAW_SCOPE;
+            case ReportPricesDecoder.TEMPLATE_ID -> KeyRecord.ORACLE_SCOPE;
+            case AdministerDecoder.TEMPLATE_ID -> KeyRecord.ADMIN_SCOPE;
+            default -> KeyRecord.TRADE_SCOPE;
+        };
+    }
+}

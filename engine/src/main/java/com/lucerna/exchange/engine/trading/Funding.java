@@ -1,0 +1,105 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Sides;
+
+/** Samples premiums and advances each market's funding index. Positions settle lazily, in {@link Ledger}. */
+final class Funding {
+    private static final int IMPACT_LEVEL_COUNT = 16;
+    private static final long MAX_PREMIUM_PPB = 100_000_000;
+    private static final long INTEREST_PPB = 100_000;
+    private static final long MAX_INTEREST_ADJUSTMENT_PPB = 500_000;
+    private static final long RATE_PERIOD_MS = 28_800_000;
+    private static final long MAX_INDEX_PER_PRICE_TICK = 250_000_000;
+
+    private final ExchangeState state;
+    private final EventWriter events;
+
+    Funding(ExchangeState state, EventWriter events) {
+        this.state = state;
+        this.events = events;
+    }
+
+    /** Adds a sample to a writable market, if it has scheduled funding. */
+    void samplePremium(Market market, long indexTicks) {
+        if (MarketRecord.FUNDING_INTERVAL_MS.get(market.record) > 0) {
+            long premiumTicks = Math.max(0, findImpactPrice(market, Sides.BUY, indexTicks) - indexTicks)
+                    - Math.max(0, indexTicks - findImpactPrice(market, Sides.SELL, indexTicks));
+            long premiumPpb =
+                    Math.clamp(premiumTicks * Arithmetic.BILLION / indexTicks, -MAX_PREMIUM_PPB, MAX_PREMIUM_PPB);
+            MarketRecord.PREMIUM_SUM_PPB.add(market.record, premiumPpb);
+            MarketRecord.PREMIUM_COUNT.add(market.record, 1);
+        }
+    }
+
+    void applyScheduledFunding() {
+        long nowMs = state.getNowMs();
+        if (state.markets.getNextFundingTimeMs() > nowMs) {
+            return;
+        }
+        for (Market market : state.markets.getListedMarkets()) {
+            long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
+            if (dueTimeMs != 0 && dueTimeMs <= nowMs) {
+                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(nowMs)) {
+                    applyRate(market, computeRatePpb(market.record));
+                }
+                restartInterval(market);
+            }
+        }
+        state.markets.updateNextFundingTime();
+    }
+
+    /** Clears the samples and schedules the next funding. The caller updates the earliest time of all markets. */
+    void restartInterval(Market market) {
+        long intervalMs = MarketRecord.FUNDING_INTERVAL_MS.get(market.record);
+        market.prepareWrite();
+        MarketRecord.NEXT_FUNDING_TIME_MS.set(
+                market.record, intervalMs == 0 ? 0 : (state.getNowMs() / intervalMs + 1) * intervalMs);
+        MarketRecord.PREMIUM_SUM_PPB.set(market.record, 0);
+        MarketRecord.PREMIUM_COUNT.set(market.record, 0);
+    }
+
+    void applyRate(Market market, long ratePpb) {
+        long indexTicks = MarketRecord.INDEX_PRICE_TICKS.get(market.record);
+        long fundingIndex = MarketRecord.FUNDING_INDEX.get(market.record) + indexTicks * ratePpb;
+        if (indexTicks == 0
+                || Math.abs(fundingIndex)
+                        > MarketRecord.MAX_PRICE_TICKS.get(market.record) * MAX_INDEX_PER_PRICE_TICK) {
+            return;
+        }
+        market.prepareWrite();
+        state.markets.setFundingIndex(market, fundingIndex);
+        MarketRecord.FUNDING_RATE_PPB.set(market.record, ratePpb);
+        events.emitFundingEvent(market, ratePpb);
+        state.requestRiskScan();
+    }
+
+    private static long computeRatePpb(long record) {
+        long premiumPpb = MarketRecord.PREMIUM_SUM_PPB.get(record) / MarketRecord.PREMIUM_COUNT.get(record);
+        long periodRatePpb = premiumPpb
+                + Math.clamp(INTEREST_PPB - premiumPpb, -MAX_INTEREST_ADJUSTMENT_PPB, MAX_INTEREST_ADJUSTMENT_PPB);
+        long maxRatePpb = 1000L * MarketRecord.MAX_FUNDING_RATE_PPM.get(record);
+        return Math.clamp(
+                periodRatePpb * MarketRecord.FUNDING_INTERVAL_MS.get(record) / RATE_PERIOD_MS, -maxRatePpb, maxRatePpb);
+    }
+
+    private static long findImpactPrice(Market market, int side, long indexTicks) {
+        BookSide book = market.getBook(side);
+        long missingNotional = MarketRecord.IMPACT_NOTIONAL.get(market.record);
+        int levelId = book.getBestLevelId();
+        for (int i = 0; i < IMPACT_LEVEL_COUNT && levelId != BookSide.NO_LEVEL; i++) {
+            int priceTicks = book.getPriceTicks(levelId);
+            // A level's notional can exceed 64 bits, so the comparison is in lots.
+            if (book.getTotalLots(levelId) >= Math.ceilDiv(missingNotional, market.getNotional(1, priceTicks))) {
+                return priceTicks;
+            }
+            missingNotional -= market.getNotional(book.getTotalLots(levelId), priceTicks);
+            levelId = book.findNextLevelId(levelId);
+        }
+        return indexTicks;
+    }
+}

@@ -1,0 +1,178 @@
+package com.lucerna.exchange.engine.trading;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+
+/** Reduces the largest position of an account under maintenance margin, in the book or by deleveraging. */
+final class Liquidator {
+    private static final int MAX_STEP_COUNT = 64;
+
+    private final ExchangeState state;
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+    private final Ledger ledger;
+    private final Matcher matcher;
+    private final OrderRemover remover;
+    private final EventWriter events;
+    private final Trade trade = new Trade();
+
+    // The order in progress. Equity and margin are exact, and are updated after each fill.
+    private long account;
+    private long position;
+    private int positionSide;
+    private int bankruptcyPriceTicks;
+    private long equity;
+    private long maintenanceMargin;
+
+    Liquidator(
+            ExchangeState state,
+            MarginCalculator margin,
+            Ledger ledger,
+            Matcher matcher,
+            OrderRemover remover,
+            EventWriter events) {
+        this.state = state;
+        this.margin = margin;
+        this.ledger = ledger;
+        this.matcher = matcher;
+        this.remover = remover;
+        this.events = events;
+        accounts = state.accounts;
+    }
+
+    /** Sends one order for the account that was evaluated last. Returns the number of steps, which is 0 if blocked. */
+    int sendOrder(long liquidatedAccount) {
+        account = liquidatedAccount;
+        equity = margin.equity;
+        maintenanceMargin = margin.maintenanceMargin;
+        position = findLargestPosition();
+        positionSide = Sides.getPositionSide(PositionRecord.LOTS.get(position));
+        Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+        int sign = Sides.getSign(positionSide);
+        int markTicks = market.getMarkTicks();
+        long size = market.getNotional(getPositionLots(), 1);
+        long deficitTicks = Arithmetic.multiplyDivideUp(Math.max(0, -equity), markTicks, margin.grossNotional);
+        bankruptcyPriceTicks = market.clampPrice(markTicks + sign * Math.min(deficitTicks, Integer.MAX_VALUE));
+        int lossLimitTicks = market.clampPrice(
+                bankruptcyPriceTicks - sign * ((Math.max(0, equity) + ledger.getInsuranceCash()) / size));
+        int slippageLimitTicks = market.clampPrice(markTicks
+                - sign * Arithmetic.scalePpmDown(markTicks, MarketRecord.LIQUIDATION_SLIPPAGE_PPM.get(market.record)));
+        int limitTicks = sign * Math.max(sign * lossLimitTicks, sign * slippageLimitTicks);
+
+        int stepCount;
+        if (market.getBook(positionSide).isReachedBy(limitTicks)) {
+            stepCount = tradeInBook(market, limitTicks);
+        } else {
+            boolean isFundSufficient = ledger.getInsuranceCash() >= Math.abs(bankruptcyPriceTicks - markTicks) * size;
+            stepCount = deleveragePosition(market, isFundSufficient ? markTicks : bankruptcyPriceTicks);
+        }
+        if (stepCount == 0) {
+            requestQueues();
+        }
+        matcher.trimCounterparties(market);
+        return stepCount;
+    }
+
+    private int tradeInBook(Market market, int limitTicks) {
+        BookSide book = market.getBook(positionSide);
+        int stepCount = 0;
+        for (; needsStep(stepCount) && book.isReachedBy(limitTicks); stepCount++) {
+            long maker = book.findFirstOrder(book.getBestLevelId());
+            // The account's own orders were voided when its liquidation began, so there is no self-trade.
+            if (state.openOrders.isVoidedOrExpired(maker, state.getNowMs())) {
+                remover.removeVoidedOrExpired(maker, market);
+            } else if (matcher.prepareTrade(trade, maker, market, getPositionLots(), 0)) {
+                long fullPenalty = ledger.getInsuranceCash() > EngineLimits.BALANCE_LIMIT
+                        ? 0
+                        : trade.computeFee(MarketRecord.LIQUIDATION_PENALTY_PPM.get(market.record));
+                matcher.fillMaker(trade, maker, FillKind.LIQUIDATION, 0);
+                fillAccount(
+                        FillKind.LIQUIDATION,
+                        Math.clamp(equity + trade.computeEquityChange(trade.takerSide), 0, fullPenalty));
+            }
+        }
+        return stepCount;
+    }
+
+    private int deleveragePosition(Market market, int priceTicks) {
+        int orderSide = Sides.getOpposite(positionSide);
+        SortedIndex queue = market.getDeleveragingQueue(orderSide);
+        int stepCount = 0;
+        for (; needsStep(stepCount) && !queue.isEmpty(); stepCount++) {
+            long counterparty = accounts.positions.getRecord(queue.getFirstValue());
+            trade.setTerms(
+                    market,
+                    orderSide,
+                    priceTicks,
+                    Math.min(getPositionLots(), Math.abs(PositionRecord.LOTS.get(counterparty))));
+            events.emitTradeEvent(trade, FillKind.DELEVERAGE, 0, 0, 0);
+            ledger.applyFill(trade, counterparty, positionSide, FillKind.DELEVERAGE, 0, 0);
+            matcher.addCounterparty(counterparty);
+            fillAccount(FillKind.DELEVERAGE, 0);
+            GlobalRecord.DELEVERAGE_COUNT.add(state.global, 1);
+            state.requestRiskScan();
+        }
+        return stepCount;
+    }
+
+    /** Books the liquidated account's side of the trade, and what the insurance fund pays for it. */
+    private void fillAccount(FillKind kind, long penalty) {
+        Market market = trade.market;
+        maintenanceMargin -= market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
+        ledger.applyFill(trade, position, trade.takerSide, kind, 0, penalty);
+        maintenanceMargin += market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
+        equity += trade.computeEquityChange(trade.takerSide) - penalty;
+        long shortfall =
+                Sides.getSign(positionSide) * market.getNotional(trade.lots, bankruptcyPriceTicks - trade.priceTicks);
+        equity += ledger.payInsurance(account, market.id, Math.min(-equity, shortfall));
+    }
+
+    private boolean needsStep(int stepCount) {
+        return stepCount < MAX_STEP_COUNT && getPositionLots() > 0 && equity < maintenanceMargin;
+    }
+
+    private int getPositionLots() {
+        return Math.abs(PositionRecord.LOTS.get(position));
+    }
+
+    private long findLargestPosition() {
+        long largestPosition = NO_RECORD;
+        long largestNotional = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            long candidate = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
+            long notional = market.getNotional(Math.abs(PositionRecord.LOTS.get(candidate)), market.getMarkTicks());
+            if (notional > largestNotional) {
+                largestPosition = candidate;
+                largestNotional = notional;
+            }
+        }
+        return largestPosition;
+    }
+
+    private void requestQueues() {
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
+            int queueBit = 1 << Sides.getOpposite(Sides.getPositionSide(lots));
+            market.prepareWrite();
+            MarketRecord.REQUESTED_QUEUES.set(
+                    market.record, MarketRecord.REQUESTED_QUEUES.get(market.record) | queueBit);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package com.lucerna.exchange.engine.trading;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+
+/** Takes lots out of open orders without a trade: removals, size cuts, reduce-only trimming and mass cancels. */
+final class OrderRemover {
+    private static final int MAX_REMOVALS_PER_BATCH = 512;
+
+    private final ExchangeState state;
+    private final OpenOrders openOrders;
+    private final EventWriter events;
+    private final CommandResult result;
+
+    OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
+        this.state = state;
+        this.events = events;
+        this.result = result;
+        openOrders = state.openOrders;
+    }
+
+    void removeOrder(long order, Market market, OrderReason reason) {
+        if (OrderRecord.isResting(order)) {
+            events.emitBookEvent(market, BookAction.REMOVE, order, OrderRecord.PRICE_TICKS.get(order), 0);
+        }
+        events.emitOrderEvent(order, OrderRecord.STATUS_CANCELLED, reason);
+        openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, state.getNowMs());
+    }
+
+    void removeVoidedOrExpired(long order, Market market) {
+        OrderReason reason = openOrders.isVoided(order)
+                ? OrderReason.get(
+                        (short) PositionRecord.getVoidReason(openOrders.getPosition(order), OrderRecord.getSide(order)))
+                : OrderReason.EXPIRED;
+        removeOrder(order, market, reason);
+    }
+
+    /** Lowers a resting order's quantity by less than its remainder. */
+    void reduceOrder(long order, Market market, int lots, OrderReason reason) {
+        openOrders.reduceQuantity(order, market, lots);
+        events.emitBookEvent(
+                market,
+                BookAction.REDUCE,
+                order,
+                OrderRecord.PRICE_TICKS.get(order),
+                OrderRecord.getRemainingLots(order));
+        events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
+    }
+
+    /** Cuts the position's resting reduce-only orders, least aggressive first, to what it can reduce. */
+    void trimPosition(long position, Market market) {
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            while (openOrders.findFirstReduceOnly(position, side) != NO_RECORD
+                    && trimLastOrder(position, market, side)) {
+                // Each pass removes one order.
+            }
+        }
+    }
+
+    /** Returns the number of orders that it voided. */
+    long voidOrders(int accountId, Market[] markets, SideFilter sides, OrderReason reason) {
+        if (AccountRecord.OPEN_ORDER_COUNT.get(state.accounts.getAccount(accountId)) == 0) {
+            return 0;
+        }
+        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(state.global);
+        long orderCount = 0;
+        for (Market market : markets) {
+            long position = state.accounts.getPosition(accountId, market.id);
+            orderCount +=
+                    sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, lastOrderId);
+            orderCount +=
+                    sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, lastOrderId);
+        }
+        return orderCount;
+    }
+
+    void voidAllOrders(int accountId, OrderReason reason) {
+        voidOrders(accountId, state.markets.getListedMarkets(), SideFilter.BOTH, reason);
+    }
+
+    boolean hasDueRemovals() {
+        return openOrders.findNextRemoval(state.getNowMs()) != NO_RECORD;
+    }
+
+    /** Removes one slice of expired and voided orders. */
+    void removeDueOrders() {
+        long order;
+        for (int i = 0;
+                i < MAX_REMOVALS_PER_BATCH && (order = openOrders.findNextRemoval(state.getNowMs())) != NO_RECORD;
+                i++) {
+            removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
+        }
+    }
+
+    /** Returns whether it removed an order, so that an excess may remain. */
+    private boolean trimLastOrder(long position, Market market, int side) {
+        long excessLots = -Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
+        long lastOrder = openOrders.findFirstReduceOnly(position, side);
+        for (long order = lastOrder; order != NO_RECORD; order = openOrders.findNextReduceOnly(order)) {
+            excessLots += OrderRecord.getRemainingLots(order);
+            lastOrder = isLaterInBook(order, lastOrder, market.getBook(side)) ? order : lastOrder;
+        }
+        if (excessLots >= OrderRecord.getRemainingLots(lastOrder)) {
+            result.refreshOrder(lastOrder, OrderRecord.STATUS_CANCELLED);
+            removeOrder(lastOrder, market, OrderReason.REDUCE_ONLY);
+            return true;
+        }
+        if (excessLots > 0) {
+            reduceOrder(lastOrder, market, (int) excessLots, OrderReason.REDUCE_ONLY);
+            result.refreshOrder(lastOrder, OrderRecord.STATUS_OPEN);
+        }
+        return false;
+    }
+
+    private static boolean isLaterInBook(long order, long otherOrder, BookSide book) {
+        int priceTicks = OrderRecord.PRICE_TICKS.get(order);
+        int otherPriceTicks = OrderRecord.PRICE_TICKS.get(otherOrder);
+        return priceTicks == otherPriceTicks
+                ? OrderRecord.PRIORITY.get(order) > OrderRecord.PRIORITY.get(otherOrder)
+                : book.isWorsePrice(priceTicks, otherPriceTicks);
+    }
+}

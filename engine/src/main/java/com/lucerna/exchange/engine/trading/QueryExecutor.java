@@ -1,0 +1,71 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Answers queries. It changes only caches. */
+public final class QueryExecutor {
+    private final ExchangeState state;
+    private final InputBuffer input;
+    private final SummaryQueries summaries;
+    private final OrderQueries orderQueries;
+    private final BookQueries bookQueries;
+    private final ReplyWriter reply = new ReplyWriter();
+
+    public QueryExecutor(ExchangeState state) {
+        this.state = state;
+        input = new InputBuffer(state.store);
+        summaries = new SummaryQueries(state, reply);
+        orderQueries = new OrderQueries(state, input, reply);
+        bookQueries = new BookQueries(state, reply);
+    }
+
+    /** See {@link Engine#query}. */
+    public int executeQuery(
+            int accountId,
+            int rulesVersion,
+            DirectBuffer query,
+            int offset,
+            int length,
+            MutableDirectBuffer target,
+            int targetOffset) {
+        input.loadBytes(query, offset, length);
+        reply.setTarget(target, targetOffset);
+        MessageEncoderFlyweight encoder = switch (MessageFormat.classifyMessage(
+                MessageFormat.Role.QUERY, input.bytes, 0, length)) {
+            case AccountQueryDecoder.TEMPLATE_ID ->
+                state.accounts.hasAccount(accountId)
+                        ? summaries.describeAccount(accountId)
+                        : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
+            case OrdersQueryDecoder.TEMPLATE_ID ->
+                orderQueries.listOrders(accountId, wrapDecoder(new OrdersQueryDecoder()));
+            case OrderQueryDecoder.TEMPLATE_ID ->
+                orderQueries.describeOrder(accountId, wrapDecoder(new OrderQueryDecoder()));
+            case MarketsQueryDecoder.TEMPLATE_ID ->
+                summaries.describeMarkets(wrapDecoder(new MarketsQueryDecoder()).marketId());
+            case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(wrapDecoder(new DepthQueryDecoder()));
+            case BookQueryDecoder.TEMPLATE_ID -> bookQueries.listOrders(wrapDecoder(new BookQueryDecoder()));
+            case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange(rulesVersion);
+            default -> reply.writeError(ResultCode.MALFORMED);
+        };
+        return MessageWriter.getMessageLength(encoder);
+    }
+
+    private <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder) {
+        return Messages.wrapDecoder(decoder, input.bytes, 0);
+    }
+}
