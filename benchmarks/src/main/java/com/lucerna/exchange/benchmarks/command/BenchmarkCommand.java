@@ -1,0 +1,109 @@
+package com.lucerna.exchange.benchmarks.command;
+
+import com.lucerna.exchange.benchmarks.engine.CheckpointBenchmark;
+import com.lucerna.exchange.benchmarks.engine.DeterminismRun;
+import com.lucerna.exchange.benchmarks.engine.EngineBenchmark;
+import com.lucerna.exchange.benchmarks.engine.StressBenchmark;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code lucerna benchmark}: measurements of the engine alone, in this process. */
+@Command(name = "benchmark", description = "Measures the engine alone, with no network or disk.")
+public final class BenchmarkCommand implements Subcommand {
+    private static final int MAX_BATCH_SIZE = 10_000;
+
+    private final PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+
+    @Option(names = "--seed", scope = ScopeType.INHERIT, description = "Seed of the generator (default: 1).")
+    long seed = 1;
+
+    /** The options that describe a recording. */
+    static final class WorkloadOptions {
+        @Option(names = "--mix", description = "exchange-core, reference or scattered (default: reference).")
+        String mixName = "reference";
+
+        @Option(names = "--resting-orders", description = "Default: 1,200,000 for exchange-core, else 16,000,000.")
+        @Nullable
+        Long restingOrderCount;
+
+        @Option(names = "--commands", description = "Measured commands, after half as many to warm up.")
+        long commandCount = 10_000_000;
+
+        @Option(names = "--batch-size", description = "Commands in a batch (default: 256).")
+        int batchSize = 256;
+
+        @Option(names = "--client-order-ids", description = "Gives each order a client order id; not exchange-core.")
+        boolean hasClientOrderIds;
+
+        @Option(names = "--repeats", description = "Timed runs (default: 3).")
+        int repeatCount = 3;
+
+        EngineBenchmark.Settings createSettings(long seed) {
+            EngineBenchmark.Mix mix;
+            try {
+                mix = EngineBenchmark.Mix.valueOf(
+                        mixName.toUpperCase(Locale.ROOT).replace('-', '_'));
+            } catch (IllegalArgumentException _) {
+                throw new UserInputException("--mix=" + mixName + " is not exchange-core, reference or scattered");
+            }
+            checkPositive("--commands", commandCount);
+            if (batchSize < 1 || batchSize > MAX_BATCH_SIZE) {
+                throw new UserInputException("--batch-size=" + batchSize + " is outside [1, " + MAX_BATCH_SIZE + "]");
+            }
+            long orderCount = restingOrderCount == null ? mix.getDefaultRestingOrderCount() : restingOrderCount;
+            return new EngineBenchmark.Settings(mix, seed, orderCount, commandCount, batchSize, hasClientOrderIds);
+        }
+    }
+
+    @Command(name = "engine", description = "Measures commands per second and batch latency on one thread.")
+    void measureEngine(@Mixin WorkloadOptions options) {
+        EngineBenchmark.measureThroughput(options.createSettings(seed), options.repeatCount, out);
+    }
+
+    @Command(name = "checkpoint", description = "Measures latency during a checkpoint, and the time of a restore.")
+    void measureCheckpoint(
+            @Mixin WorkloadOptions options,
+            @Option(names = "--rate", defaultValue = "200000", description = "Commands a second.") int ratePerS) {
+        checkPositive("--rate", ratePerS);
+        CheckpointBenchmark benchmark = new CheckpointBenchmark(options.createSettings(seed), ratePerS, out);
+        for (int i = 0; i < options.repeatCount; i++) {
+            for (CheckpointBenchmark.Design design : CheckpointBenchmark.Design.values()) {
+                benchmark.measureCheckpoint(design);
+            }
+        }
+        benchmark.measureRestore();
+    }
+
+    @Command(name = "stress", description = "Measures a liquidation cascade and a mass cancel.")
+    void measureStress(
+            @Option(names = "--resting-orders", defaultValue = "16000000") long restingOrderCount,
+            @Option(names = "--breached-accounts", defaultValue = "20000") int breachCount,
+            @Option(names = "--cancelled-orders", defaultValue = "1000000") long cancelCount) {
+        checkPositive("--resting-orders", restingOrderCount);
+        StressBenchmark.measureStress(seed, restingOrderCount, breachCount, cancelCount, out);
+    }
+
+    @Command(
+            name = "determinism",
+            description = "Compares one fill-heavy history in three differently configured JVMs.")
+    int compareJvms(@Option(names = "--fills", defaultValue = "1000000000") long fillCount)
+            throws IOException, InterruptedException {
+        checkPositive("--fills", fillCount);
+        return DeterminismRun.compareVariants(seed, fillCount, out) ? 0 : 1;
+    }
+
+    private static void checkPositive(String optionName, long value) {
+        if (value <= 0) {
+            throw new UserInputException(optionName + "=" + value + " is not positive");
+        }
+    }
+}

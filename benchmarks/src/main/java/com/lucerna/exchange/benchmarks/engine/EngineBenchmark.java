@@ -1,0 +1,87 @@
+package com.lucerna.exchange.benchmarks.engine;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.OutputBuffer;
+import java.io.PrintWriter;
+import java.util.function.Function;
+import org.HdrHistogram.Histogram;
+
+/** Measures the commands per second of one matching thread, sessions, margin checks and all outputs included. */
+public final class EngineBenchmark {
+    /** The command mixes. */
+    public enum Mix {
+        EXCHANGE_CORE(1_200_000),
+        REFERENCE(16_000_000),
+        /** The reference mix, with every cancel and amend aimed at a uniformly drawn old order of the sender. */
+        SCATTERED(16_000_000);
+
+        private final long defaultRestingOrderCount;
+
+        Mix(long defaultRestingOrderCount) {
+            this.defaultRestingOrderCount = defaultRestingOrderCount;
+        }
+
+        public long getDefaultRestingOrderCount() {
+            return defaultRestingOrderCount;
+        }
+    }
+
+    /** What to generate; {@code hasClientOrderIds} applies to the reference and scattered mixes. */
+    public record Settings(
+            Mix mix, long seed, long restingOrderCount, long commandCount, int batchSize, boolean hasClientOrderIds) {
+        RecordedRun recordRun(PrintWriter out) {
+            int coldPercent = mix == Mix.SCATTERED ? 100 : 12;
+            Function<ExchangeDriver, Workload> workloadFactory = driver -> mix == Mix.EXCHANGE_CORE
+                    ? new ExchangeCoreWorkload(driver, seed, restingOrderCount)
+                    : new ReferenceWorkload(driver, seed, restingOrderCount, coldPercent, hasClientOrderIds);
+            out.println(this);
+            return RecordedRun.recordRun(workloadFactory, commandCount, batchSize, out);
+        }
+    }
+
+    private EngineBenchmark() {}
+
+    /** Replays one recording on {@code repeatCount} new engines, and checks each final state. */
+    public static void measureThroughput(Settings settings, int repeatCount, PrintWriter out) {
+        RecordedRun run = settings.recordRun(out);
+        for (int i = 0; i < repeatCount; i++) {
+            try (Engine engine = ExchangeDriver.createEngine()) {
+                MemoryMaintainer.runMaintained(engine, () -> timeBatches(run, engine, out));
+                run.checkFinalState(engine);
+            }
+        }
+    }
+
+    private static void timeBatches(RecordedRun run, Engine engine, PrintWriter out) {
+        OutputBuffer output = new OutputBuffer(1 << 20);
+        run.prepareEngine(engine, output);
+        Histogram batchNs = new Histogram(3);
+        long commandCount = 0;
+        long outputBytes = 0;
+        long startNs = System.nanoTime();
+        long previousNs = startNs;
+        for (int index = run.firstMeasuredIndex(); index < run.log().getBatchCount(); index++) {
+            run.log().executeBatch(index, engine, output);
+            long nowNs = System.nanoTime();
+            batchNs.recordValue(nowNs - previousNs);
+            previousNs = nowNs;
+            commandCount += run.log().getCommandCount(index);
+            outputBytes += output.getLength();
+        }
+        out.printf(
+                "commands_per_s=%.0f output_bytes_per_command=%d %s%n",
+                commandCount * 1e9 / (previousNs - startNs),
+                outputBytes / commandCount,
+                formatLatency("batch", batchNs));
+    }
+
+    static String formatLatency(String name, Histogram latencyNs) {
+        return "%1$s_p50_us=%2$.1f %1$s_p99_us=%3$.1f %1$s_p999_us=%4$.1f %1$s_max_us=%5$.1f"
+                .formatted(
+                        name,
+                        latencyNs.getValueAtPercentile(50) / 1e3,
+                        latencyNs.getValueAtPercentile(99) / 1e3,
+                        latencyNs.getValueAtPercentile(99.9) / 1e3,
+                        latencyNs.getMaxValue() / 1e3);
+    }
+}

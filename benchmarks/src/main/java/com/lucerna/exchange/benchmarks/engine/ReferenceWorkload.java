@@ -1,0 +1,243 @@
+package com.lucerna.exchange.benchmarks.engine;
+
+import static com.lucerna.exchange.benchmarks.engine.ExchangeDriver.CASH_UNIT;
+import static com.lucerna.exchange.benchmarks.engine.ExchangeDriver.FIRST_ACCOUNT_ID;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+
+/**
+ * An approximation of the reference load: 300 makers, 40,000 traders, 55,000 leveraged accounts, and its books, skews
+ * and command mix. Prices come from the index instead of a feed, and leveraged accounts send nothing.
+ */
+final class ReferenceWorkload extends Workload {
+    static final int MAKER_COUNT = 300;
+
+    private static final int TRADER_COUNT = 40_000;
+    private static final int LEVERAGED_COUNT = 55_000;
+    private static final int FIRST_TRADER_ID = FIRST_ACCOUNT_ID + MAKER_COUNT;
+    private static final int RECENT_WINDOW_SIZE = 32;
+    private static final int MARKET_TAG_BITS = 8;
+    /** Histograms as rows of {upper bound in basis points, cumulative percent}. */
+    private static final int[][] DEPTH_BPS = {{20, 3}, {200, 30}, {1000, 70}, {4000, 100}};
+
+    private static final int[][] DISTANCE_BPS = {{2, 30}, {10, 65}, {50, 90}, {300, 100}};
+    /** Choices as rows of {value, cumulative percent}. */
+    private static final int[][] POSITION_COUNTS = {{1, 40}, {4, 75}, {12, 95}, {60, 100}};
+
+    private static final int[][] LEVERAGES = {{2, 40}, {4, 70}, {8, 100}};
+    /** 30%, 50% and 20% of the makers' messages are in bursts of 1, 8 and 20. */
+    private static final int[][] BURST_LENGTHS = {{1, 80}, {8, 97}, {20, 100}};
+
+    private final SplittableRandom random;
+    private final long restingOrderCount;
+    private final int coldPercent;
+    private final boolean hasClientOrderIds;
+    private final ZipfSampler bookMarkets = new ZipfSampler(MARKET_COUNT, 0.8);
+    private final ZipfSampler flowMarkets = new ZipfSampler(MARKET_COUNT, 1.1);
+    private final ZipfSampler makers = new ZipfSampler(MAKER_COUNT, 1.0);
+    private final ZipfSampler traders = new ZipfSampler(TRADER_COUNT, 0.8);
+    private final OrderPool[] preloadedByAccountId = new OrderPool[FIRST_TRADER_ID + TRADER_COUNT];
+    private final OrderPool[] recentByAccountAndMarket = new OrderPool[preloadedByAccountId.length * MARKET_COUNT];
+    private final BitSet closedIds = new BitSet();
+    private int nextAccountId = FIRST_TRADER_ID + TRADER_COUNT;
+    private long clientOrderCount;
+    private long lastCancelledId = 1;
+    private boolean isPreloading = true;
+    private int indexShiftBps;
+
+    /** Creates the workload; {@code coldPercent} of cancels and amends name any preloaded order of the sender. */
+    ReferenceWorkload(
+            ExchangeDriver driver, long seed, long restingOrderCount, int coldPercent, boolean hasClientOrderIds) {
+        super(driver);
+        random = new SplittableRandom(seed);
+        this.restingOrderCount = restingOrderCount;
+        this.coldPercent = coldPercent;
+        this.hasClientOrderIds = hasClientOrderIds;
+        Arrays.setAll(preloadedByAccountId, _ -> new OrderPool());
+    }
+
+    @Override
+    void setUp() {
+        driver.setOrderListener(this::trackOrder);
+        for (int marketId = 1; marketId <= MARKET_COUNT; marketId++) {
+            driver.listMarket(marketId, getStartPrice(marketId), marketId <= 10 ? 25 : 10);
+        }
+        reportPrices();
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, AMPLE_CASH);
+        for (int accountId = FIRST_ACCOUNT_ID; accountId < nextAccountId; accountId++) {
+            driver.createTrader(accountId, accountId < FIRST_TRADER_ID ? 100 * AMPLE_CASH : AMPLE_CASH);
+        }
+        driver.executeBatch();
+        for (int i = 0; i < LEVERAGED_COUNT; i++) {
+            createLeveragedAccount(sampleChoice(POSITION_COUNTS), sampleChoice(LEVERAGES), random.nextInt(10) < 6, 120);
+        }
+        for (long i = 0; i < restingOrderCount; i++) {
+            int accountId = random.nextBoolean()
+                    ? FIRST_ACCOUNT_ID + random.nextInt(MAKER_COUNT)
+                    : FIRST_TRADER_ID + random.nextInt(TRADER_COUNT);
+            int marketId = 1 + bookMarkets.sampleIndex(random);
+            boolean isBuy = random.nextBoolean();
+            long priceTicks = samplePassivePrice(marketId, isBuy, DEPTH_BPS);
+            placeOrder(accountId, ticket.setLimitOrder(marketId, isBuy, priceTicks, sampleLots(), TimeInForce.GTC));
+            executeBatchIfFull();
+        }
+        drainPendingWork();
+        isPreloading = false;
+    }
+
+    /** Opens positions against makers at the start price, inside the spread, in markets 1 to {@code maxMarketId}. */
+    void createLeveragedAccount(int positionCount, int leverage, boolean isLong, int maxMarketId) {
+        int accountId = nextAccountId++;
+        long lots = (long) Math.ceil(200 * Math.exp(1.5 * random.nextGaussian()));
+        driver.createTrader(accountId, positionCount * lots * 10 * CASH_UNIT / leverage);
+        driver.executeBatch();
+        int firstMarketIndex = bookMarkets.sampleIndex(random);
+        for (int i = 0; i < positionCount; i++) {
+            int marketId = 1 + (firstMarketIndex + i) % maxMarketId;
+            long priceTicks = getStartPrice(marketId);
+            int makerId = FIRST_ACCOUNT_ID + random.nextInt(MAKER_COUNT);
+            driver.placeOrder(makerId, ticket.setLimitOrder(marketId, !isLong, priceTicks, lots, TimeInForce.GTC));
+            driver.placeOrder(accountId, ticket.setLimitOrder(marketId, isLong, priceTicks, lots, TimeInForce.IOC));
+        }
+    }
+
+    /** Moves every market's index, and the flow with it, this far from the start price. */
+    void setIndexShift(int shiftBps) {
+        indexShiftBps = shiftBps;
+    }
+
+    @Override
+    long sampleIndexPrice(int marketId) {
+        return Math.round(getFairPrice(marketId) * (1 + 0.0003 * random.nextGaussian()));
+    }
+
+    @Override
+    void addCommands(int maxCount) {
+        // A maker's burst has 2.76 messages on average, so 77% of senders make 90% of messages.
+        boolean isMaker = random.nextInt(100) < 77;
+        int accountId =
+                isMaker ? FIRST_ACCOUNT_ID + makers.sampleIndex(random) : FIRST_TRADER_ID + traders.sampleIndex(random);
+        for (int count = Math.min(maxCount, isMaker ? sampleChoice(BURST_LENGTHS) : 1); count > 0; count--) {
+            addCommand(accountId, 1 + flowMarkets.sampleIndex(random));
+        }
+    }
+
+    private void addCommand(int accountId, int marketId) {
+        int kindPercentile = random.nextInt(100);
+        int targetPercentile = random.nextInt(100);
+        if (kindPercentile >= 43 && targetPercentile >= 97) {
+            driver.cancelOrder(accountId, lastCancelledId);
+            return;
+        }
+        long order = OrderPool.NO_ORDER;
+        if (kindPercentile >= 43 && targetPercentile >= coldPercent) {
+            order = getRecentPool(accountId, marketId).sampleOrder(random, RECENT_WINDOW_SIZE, closedIds);
+        }
+        if (kindPercentile >= 43 && order == OrderPool.NO_ORDER) {
+            order = preloadedByAccountId[accountId].sampleOrder(random, Integer.MAX_VALUE, closedIds);
+        }
+        if (order == OrderPool.NO_ORDER) {
+            placeFlowOrder(accountId, marketId);
+        } else if (kindPercentile < 80) {
+            lastCancelledId = OrderPool.getOrderId(order);
+            closedIds.set(Math.toIntExact(lastCancelledId));
+            driver.cancelOrder(accountId, lastCancelledId);
+        } else {
+            amendOrder(accountId, order);
+        }
+    }
+
+    private void amendOrder(int accountId, long order) {
+        int marketId = OrderPool.getTag(order) & ((1 << MARKET_TAG_BITS) - 1);
+        int lots = OrderPool.getTag(order) >>> MARKET_TAG_BITS;
+        long orderId = OrderPool.getOrderId(order);
+        int percentile = random.nextInt(100);
+        if (percentile < 70) {
+            driver.amendOrder(
+                    accountId, orderId, samplePassivePrice(marketId, OrderPool.isBuy(order), DISTANCE_BPS), 0);
+        } else {
+            driver.amendOrder(accountId, orderId, 0, percentile < 90 ? Math.max(1, lots / 2) : lots + sampleLots());
+        }
+    }
+
+    private void placeFlowOrder(int accountId, int marketId) {
+        boolean isBuy = random.nextBoolean();
+        int percentile = random.nextInt(100);
+        boolean isAggressive = percentile >= 94;
+        boolean isCrossing = isAggressive ? random.nextBoolean() : percentile >= 80 && percentile < 89;
+        long priceTicks = isCrossing
+                ? getFairPrice(marketId) * (isBuy ? 10_025 : 9_975) / 10_000
+                : isAggressive ? getFairPrice(marketId) : samplePassivePrice(marketId, isBuy, DISTANCE_BPS);
+        ticket.setLimitOrder(
+                marketId, isBuy, priceTicks, sampleLots(), isAggressive ? TimeInForce.IOC : TimeInForce.GTC);
+        ticket.isPostOnly = percentile < 89;
+        ticket.isReduceOnly = percentile == 99;
+        placeOrder(accountId, ticket);
+    }
+
+    private void placeOrder(int accountId, OrderTicket order) {
+        if (hasClientOrderIds) {
+            order.clientOrderId = "client-order-" + ++clientOrderCount;
+        }
+        driver.placeOrder(accountId, order);
+    }
+
+    private void trackOrder(int accountId, OrderEventDecoder event) {
+        if (event.status() != OrderStatus.OPEN) {
+            closedIds.set(Math.toIntExact(event.orderId()));
+        } else if (event.reason() == OrderReason.PLACED && accountId < preloadedByAccountId.length) {
+            OrderPool pool =
+                    isPreloading ? preloadedByAccountId[accountId] : getRecentPool(accountId, event.marketId());
+            int tag = (int) event.quantityLots() << MARKET_TAG_BITS | event.marketId();
+            pool.addOrder(event.orderId(), tag, event.side() == Side.BUY);
+        }
+    }
+
+    private OrderPool getRecentPool(int accountId, int marketId) {
+        int index = accountId * MARKET_COUNT + marketId - 1;
+        if (recentByAccountAndMarket[index] == null) {
+            recentByAccountAndMarket[index] = new OrderPool();
+        }
+        return recentByAccountAndMarket[index];
+    }
+
+    private long samplePassivePrice(int marketId, boolean isBuy, int[][] histogramBps) {
+        int row = sampleRow(histogramBps);
+        double distanceBps = random.nextDouble(row == 0 ? 0 : histogramBps[row - 1][0], histogramBps[row][0]);
+        long distanceTicks = Math.max(1, (long) (getFairPrice(marketId) * distanceBps / 10_000));
+        return getFairPrice(marketId) + (isBuy ? -distanceTicks : distanceTicks);
+    }
+
+    private long sampleLots() {
+        return Math.min(100_000, (long) Math.ceil(50 * Math.exp(1.3 * random.nextGaussian())));
+    }
+
+    private int sampleChoice(int[][] choice) {
+        return choice[sampleRow(choice)][0];
+    }
+
+    private int sampleRow(int[][] rows) {
+        int percentile = random.nextInt(100);
+        int row = 0;
+        while (percentile >= rows[row][1]) {
+            row++;
+        }
+        return row;
+    }
+
+    private long getFairPrice(int marketId) {
+        return getStartPrice(marketId) * (10_000 + indexShiftBps) / 10_000;
+    }
+
+    private static long getStartPrice(int marketId) {
+        return marketId <= 10 ? 60_000 : 8_000;
+    }
+}

@@ -1,0 +1,60 @@
+package com.lucerna.exchange.benchmarks.engine;
+
+/** A seeded source of commands for an {@link ExchangeDriver}. */
+abstract class Workload {
+    static final int MARKET_COUNT = 120;
+    static final long AMPLE_CASH = 10_000_000 * ExchangeDriver.CASH_UNIT;
+
+    private static final int ORACLE_INTERVAL_MS = 1_000;
+    private static final int PRELOAD_BATCH_SIZE = 4_096;
+
+    final ExchangeDriver driver;
+    final OrderTicket ticket = new OrderTicket();
+    private long nextReportTimeMs;
+
+    Workload(ExchangeDriver driver) {
+        this.driver = driver;
+    }
+
+    /** Creates the markets, the accounts and the initial books. */
+    abstract void setUp();
+
+    /** Adds the commands of one sender: at least 1 and at most {@code maxCount}. */
+    abstract void addCommands(int maxCount);
+
+    abstract long sampleIndexPrice(int marketId);
+
+    /** Executes one batch of {@code batchSize} commands, of which one is the oracle's when it is due. */
+    final void executeBatch(int batchSize) {
+        reportPricesIfDue();
+        while (driver.getBatchCommandCount() < batchSize) {
+            addCommands(batchSize - driver.getBatchCommandCount());
+        }
+        driver.executeBatch();
+    }
+
+    final void reportPrices() {
+        nextReportTimeMs = driver.getTimeMs() + ORACLE_INTERVAL_MS;
+        driver.reportPrices(MARKET_COUNT, this::sampleIndexPrice);
+    }
+
+    /** Ends the batch of a preload once it is large. */
+    final void executeBatchIfFull() {
+        if (driver.getBatchCommandCount() >= PRELOAD_BATCH_SIZE) {
+            driver.executeBatch();
+            reportPricesIfDue();
+        }
+    }
+
+    final void drainPendingWork() {
+        do {
+            driver.executeBatch();
+        } while (driver.getEngine().hasPendingWork());
+    }
+
+    private void reportPricesIfDue() {
+        if (driver.getTimeMs() >= nextReportTimeMs) {
+            reportPrices();
+        }
+    }
+}
