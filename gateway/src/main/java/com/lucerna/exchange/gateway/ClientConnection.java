@@ -32,6 +32,9 @@ final class ClientConnection implements FeedSink {
     int tableIndex;
     boolean isToldToMove;
 
+    /** The number of leader changes when the cluster was last asked about this session. */
+    int validatedLeaderChangeCount;
+
     // ClientOutput
     long lastSendNs;
     long flushDeadlineNs;
@@ -41,6 +44,10 @@ final class ClientConnection implements FeedSink {
 
     // SessionService
     byte @Nullable [] challenge;
+
+    /** The {@code LoginInput} of this connection. */
+    byte @Nullable [] loginInput;
+
     int sessionId;
     int connectionId;
     int accountId;

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,8 @@ final class ClientTable {
     private static final long HEARTBEAT_INTERVAL_NS = SECONDS.toNanos(5);
     private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(15);
 
-    /** Spreads the logins that a drain causes at the other gateways. */
-    private static final long DRAIN_NOTICE_SPACING_NS = MICROSECONDS.toNanos(1_000);
+    /** Spreads the logins that a drain or a revalidation of all sessions causes. */
+    private static final long LOGIN_SPACING_NS = MICROSECONDS.toNanos(1_000);
 
     /** The queue limit of each client while all queues together exceed theirs. */
     private static final long PRESSURE_QUEUE_LIMIT_BYTES = 64 << 10;
@@ -39,6 +40,7 @@ final class ClientTable {
     private final ClusterLinks cluster;
     private final ShardMetrics metrics;
     private final Closer closer;
+    private final Consumer<ClientConnection> revalidateSession;
     private final List<ClientConnection> clients = new ArrayList<>();
     private final Int2ObjectHashMap<ClientConnection> clientsBySessionId = new Int2ObjectHashMap<>();
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
@@ -52,10 +54,17 @@ final class ClientTable {
     private long queueLimitBytes;
     private boolean isDraining;
     private long lastDrainNoticeNs;
-    private int drainNoticeCredit;
+    private long nextLoginNs;
+    private int leaderChangeCount;
 
     ClientTable(
-            GatewaySettings settings, ClientOutput output, ClusterLinks cluster, ShardMetrics metrics, Closer closer) {
+            GatewaySettings settings,
+            ClientOutput output,
+            ClusterLinks cluster,
+            ShardMetrics metrics,
+            Closer closer,
+            Consumer<ClientConnection> revalidateSession) {
+        this.revalidateSession = revalidateSession;
         this.settings = settings;
         this.output = output;
         this.cluster = cluster;
@@ -75,6 +84,7 @@ final class ClientTable {
     void add(ClientConnection client) {
         client.tableIndex = clients.size();
         clients.add(client);
+        client.validatedLeaderChangeCount = leaderChangeCount;
     }
 
     void remove(ClientConnection client) {
@@ -123,6 +133,11 @@ final class ClientTable {
         return 0;
     }
 
+    /** Schedules a check of every session, because the notice of its end may have been lost with the previous leader. */
+    void requestRevalidation() {
+        leaderChangeCount++;
+    }
+
     void startDrain(long nowNs) {
         isDraining = true;
         lastDrainNoticeNs = nowNs;
@@ -143,9 +158,7 @@ final class ClientTable {
         }
         long remainingNs = Math.max(0, SWEEP_PERIOD_NS - (nowNs - sweepStartNs));
         long targetCount = sweepSize * remainingNs / SWEEP_PERIOD_NS;
-        if (isDraining) {
-            drainNoticeCredit = (int) Math.min(sweepSize, (nowNs - lastDrainNoticeNs) / DRAIN_NOTICE_SPACING_NS);
-        }
+
         while (unvisitedCount > targetCount) {
             if (--unvisitedCount < clients.size()) {
                 visit(clients.get(unvisitedCount), nowNs);
@@ -160,6 +173,7 @@ final class ClientTable {
                 : settings.maxClientQueueBytes();
         sweptQueueBytes = 0;
         sweepStartNs = nowNs;
+        nextLoginNs = nowNs;
         sweepSize = clients.size();
         unvisitedCount = sweepSize;
     }
@@ -175,8 +189,14 @@ final class ClientTable {
             close(client, CloseReason.IDLE_TIMEOUT, "no frame for timeoutMs=" + NANOSECONDS.toMillis(IDLE_TIMEOUT_NS));
             return;
         }
-        if (drainNoticeCredit > 0 && !client.isToldToMove && client.isLoggedIn()) {
-            drainNoticeCredit--;
+        boolean isLoginDue = nowNs - nextLoginNs >= 0 && client.isLoggedIn();
+        if (isLoginDue && !isDraining && client.validatedLeaderChangeCount != leaderChangeCount) {
+            nextLoginNs += LOGIN_SPACING_NS;
+            client.validatedLeaderChangeCount = leaderChangeCount;
+            revalidateSession.accept(client);
+        }
+        if (isLoginDue && isDraining && !client.isToldToMove) {
+            nextLoginNs += LOGIN_SPACING_NS;
             lastDrainNoticeNs = nowNs;
             client.isToldToMove = true;
             output.send(client, output.begin(new DrainingEncoder()));

@@ -4,11 +4,13 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.gateway.feed.FeedSource;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
@@ -27,6 +29,7 @@ public final class Gateway {
     private final WatermarkStore watermarkStore;
     private final Metrics metrics;
     private final Map<Integer, AccountBudget> budgetsByAccountId = new ConcurrentHashMap<>();
+    private List<FeedSource> relays = List.of();
 
     /**
      * Creates a gateway without shards.
@@ -49,6 +52,15 @@ public final class Gateway {
         this.directory = directory;
         this.watermarkStore = watermarkStore;
         this.metrics = metrics;
+    }
+
+    /** Names the relaying gateways, before any shard is created. The first shard of each is the relay. */
+    public void setRelays(List<FeedSource> relays) {
+        this.relays = List.copyOf(relays);
+    }
+
+    List<FeedSource> getRelays() {
+        return relays;
     }
 
     /**

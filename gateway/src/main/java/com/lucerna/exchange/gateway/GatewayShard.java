@@ -56,7 +56,7 @@ public final class GatewayShard implements Agent {
     private final AdmissionControl admission;
     private final ClientOutput output;
     private final ClientTable clients;
-    private final Feeds feeds;
+    private final ShardFeeds feeds;
     private final SessionService sessions;
     private final RequestIntake intake;
     private final OutcomeTracker outcomes;
@@ -84,14 +84,14 @@ public final class GatewayShard implements Agent {
         sender = new InputSender(shardId, queue, cluster, metrics, nextTickNs);
         admission = new AdmissionControl(settings, queue, sender, cluster);
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
-        clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection);
-        feeds = new Feeds(linkContext, cluster, random, clusterListener);
+        clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
+        feeds = new ShardFeeds(gateway.getRelays(), linkContext, cluster, random, clusterListener);
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, clients, output);
         sessions = new SessionService(gateway, parts, random, this::releaseConnection);
         intake = new RequestIntake(parts);
         outcomes = new OutcomeTracker(parts, settings);
-        reads = new ReadService(parts, feeds);
-        subscriptions = new SubscriptionService(feeds, clock);
+        reads = new ReadService(parts, feeds.getOperatorFeeds());
+        subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clock);
         network.listen(gateway.getClientAddress(), LinkKind.CLIENT, new ClientListener());
     }
 
@@ -189,6 +189,10 @@ public final class GatewayShard implements Agent {
         metrics.inputQueueBytes.setValue(queue.getUsedBytes());
         metrics.oldestInputAgeMs.setValue(
                 queue.isEmpty() ? 0 : NANOSECONDS.toMillis(nowNs - queue.getReceiveTimeNs(queue.getHeadPosition())));
+    }
+
+    private void revalidateSession(ClientConnection client) {
+        sessions.revalidateSession(client);
     }
 
     private void checkClientQueue(ClientConnection client) {
@@ -289,6 +293,16 @@ public final class GatewayShard implements Agent {
         }
 
         @Override
+        public void onOversizedFrame(Link link, long frameBytes) {
+            if (link.getAttachment() instanceof ClientConnection client) {
+                closeConnection(
+                        client,
+                        CloseReason.PROTOCOL_ERROR,
+                        "frame length=" + frameBytes + " exceeds " + LinkKind.CLIENT.getMaxFrameBytesToServer());
+            }
+        }
+
+        @Override
         public void onClose(Link link, String reason) {
             if (link.getAttachment() instanceof ClientConnection client) {
                 releaseConnection(client);
@@ -304,6 +318,7 @@ public final class GatewayShard implements Agent {
         @Override
         public void onLeaderChange() {
             metrics.leaderChanges.increment();
+            clients.requestRevalidation();
             sender.resendAll(clock.nanoTime());
             reads.resendQueries(/* isToLeader= */ true);
         }

@@ -1,15 +1,18 @@
 package com.lucerna.exchange.gateway;
 
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
@@ -23,11 +26,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Authenticates connections, and logs the start and end of each. */
 final class SessionService {
     /** A login in the input queue. It outlives its connection, because its session must then be disconnected. */
-    private record PendingLogin(ClientConnection client, long entry) {}
+    private record PendingLogin(ClientConnection client, long entry, boolean isRevalidation) {}
 
     private final Gateway gateway;
     private final ShardParts parts;
@@ -80,17 +84,39 @@ final class SessionService {
             return;
         }
         long loginId = nextLoginId++;
-        queue.begin(loginEncoder)
+        client.loginInput = new byte[Messages.HEADER_BYTES + LoginInputEncoder.BLOCK_LENGTH];
+        MessageWriter.beginMessage(loginEncoder, new UnsafeBuffer(client.loginInput), 0)
                 .keyId(login.keyId())
                 .slot(login.slot())
                 .cancelOnDisconnect(login.cancelOnDisconnect())
                 .connectionNumber(login.connectionNumber())
                 .loginId(loginId);
-        long entry = queue.commit(loginEncoder, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
-        loginsById.put(loginId, new PendingLogin(client, entry));
+        logLogin(client, /* isRevalidation= */ false);
         loginIdsByAge.add(loginId);
         client.state = ClientConnection.State.LOGGING_IN;
         client.challenge = null;
+    }
+
+    /** Repeats the connection's login, which the engine accepts without a change only while the session still stands. */
+    void revalidateSession(ClientConnection client) {
+        if (parts.queue().isHalfFull()) {
+            client.validatedLeaderChangeCount--;
+        } else {
+            logLogin(client, /* isRevalidation= */ true);
+        }
+    }
+
+    private void logLogin(ClientConnection client, boolean isRevalidation) {
+        var input = new UnsafeBuffer(requireNonNull(client.loginInput));
+        long loginId = wrapDecoder(new LoginInputDecoder(), input, 0).loginId();
+        if (!loginsById.containsKey(loginId)) {
+            InputQueue queue = parts.queue();
+            queue.begin(loginEncoder)
+                    .buffer()
+                    .putBytes(loginEncoder.offset(), input, Messages.HEADER_BYTES, LoginInputEncoder.BLOCK_LENGTH);
+            long entry = queue.commit(loginEncoder, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
+            loginsById.put(loginId, new PendingLogin(client, entry, isRevalidation));
+        }
     }
 
     private boolean isProofValid(ClientConnection client, LoginDecoder login) {
@@ -125,6 +151,12 @@ final class SessionService {
         }
         parts.queue().setState(pending.entry(), InputQueue.DONE);
         ClientConnection client = pending.client();
+        if (pending.isRevalidation()) {
+            if (login.status() != LoginStatus.ACCEPTED) {
+                endSession(client, getEndReason(client, login));
+            }
+            return;
+        }
         if (login.status() != LoginStatus.ACCEPTED) {
             rejectLogin(client, login.status(), login.connectionNumber());
             return;
@@ -140,6 +172,17 @@ final class SessionService {
         } else {
             acceptLogin(client, login);
         }
+    }
+
+    private static SessionEndReason getEndReason(ClientConnection client, LoginOutputDecoder refusal) {
+        if (refusal.status() == LoginStatus.UNKNOWN_KEY) {
+            return SessionEndReason.KEY_REVOKED;
+        }
+        var input = new UnsafeBuffer(requireNonNull(client.loginInput));
+        return refusal.connectionNumber()
+                        > wrapDecoder(new LoginInputDecoder(), input, 0).connectionNumber()
+                ? SessionEndReason.SUPERSEDED
+                : SessionEndReason.GATEWAY_LOST;
     }
 
     private void acceptLogin(ClientConnection client, LoginOutputDecoder login) {
@@ -194,7 +237,7 @@ final class SessionService {
         long timeoutNs = MILLISECONDS.toNanos(gateway.getSettings().loginTimeoutMs());
         while (!loginIdsByAge.isEmpty()) {
             PendingLogin pending = loginsById.get(loginIdsByAge.getFirst());
-            if (pending != null) {
+            if (pending != null && !pending.isRevalidation()) {
                 long receiveTimeNs = parts.queue().getReceiveTimeNs(pending.entry());
                 if (nowNs - receiveTimeNs < timeoutNs && !parts.admission().isHoldExpired(receiveTimeNs, nowNs)) {
                     return;

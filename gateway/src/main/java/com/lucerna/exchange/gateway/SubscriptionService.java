@@ -18,9 +18,11 @@ final class SubscriptionService {
     private static final int MAX_DEPTH_INTERVAL_MS = 60_000;
 
     private final Feeds feeds;
+    private final Feeds publicFeeds;
     private final NanoClock clock;
 
-    SubscriptionService(Feeds feeds, NanoClock clock) {
+    SubscriptionService(Feeds feeds, Feeds publicFeeds, NanoClock clock) {
+        this.publicFeeds = publicFeeds;
         this.feeds = feeds;
         this.clock = clock;
     }
@@ -40,10 +42,10 @@ final class SubscriptionService {
         }
         long fromSequence = request.fromSequence();
         Subscription subscription = switch (feed) {
-            case MARKET -> feeds.subscribeToStream(client, StreamKind.MARKET, marketId, fromSequence);
+            case MARKET -> publicFeeds.subscribeToStream(client, StreamKind.MARKET, marketId, fromSequence);
             case ACCOUNT -> feeds.subscribeToStream(client, StreamKind.ACCOUNT, client.accountId, fromSequence);
             case FILLS -> feeds.subscribeToFills(client, fromSequence);
-            default -> feeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
+            default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
         client.subscriptions.put(getKey(feed, marketId), subscription);
     }

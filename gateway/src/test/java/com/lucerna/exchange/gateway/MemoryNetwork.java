@@ -20,6 +20,7 @@ final class MemoryNetwork implements Network {
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
     private final Map<InetSocketAddress, Consumer<MemoryLink>> servers = new HashMap<>();
     private LinkListener clientListener;
+    private LinkListener relayListener;
 
     final class MemoryLink implements Link {
         final ArrayDeque<DirectBuffer> flushedFrames = new ArrayDeque<>();
@@ -30,6 +31,7 @@ final class MemoryNetwork implements Network {
         private final List<DirectBuffer> unflushedFrames = new ArrayList<>();
         private boolean isOpen = true;
         private Object attachment;
+        private MemoryLink farEnd;
 
         MemoryLink(LinkListener listener) {
             this.listener = listener;
@@ -55,7 +57,11 @@ final class MemoryNetwork implements Network {
         @Override
         public void flush() {
             flushCount += unflushedFrames.isEmpty() ? 0 : 1;
-            flushedFrames.addAll(unflushedFrames);
+            if (farEnd == null) {
+                flushedFrames.addAll(unflushedFrames);
+            } else {
+                unflushedFrames.forEach(frame -> farEnd.deliver(frame.byteArray()));
+            }
             unflushedFrames.clear();
         }
 
@@ -95,12 +101,24 @@ final class MemoryNetwork implements Network {
                 flush();
                 isOpen = false;
                 events.add(() -> listener.onClose(this, "closed"));
+                if (farEnd != null) {
+                    farEnd.close();
+                }
             }
         }
     }
 
     void addServer(InetSocketAddress address, Consumer<MemoryLink> acceptor) {
         servers.put(address, acceptor);
+    }
+
+    /** Joins a link of another network to this one's relay port. */
+    void acceptAtRelay(MemoryLink downstream) {
+        var link = new MemoryLink(relayListener);
+        link.peer = new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0);
+        link.farEnd = downstream;
+        downstream.farEnd = link;
+        events.add(() -> relayListener.onOpen(link));
     }
 
     MemoryLink connectClient() {
@@ -111,7 +129,11 @@ final class MemoryNetwork implements Network {
 
     @Override
     public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {
-        clientListener = listener;
+        if (kind == LinkKind.CLIENT) {
+            clientListener = listener;
+        } else {
+            relayListener = listener;
+        }
     }
 
     @Override

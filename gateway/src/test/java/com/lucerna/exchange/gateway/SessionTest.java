@@ -12,6 +12,8 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.LogoutEncoder;
 import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
@@ -128,6 +130,18 @@ class SessionTest {
                 new SessionEndedOutputEncoder(),
                 ended -> ended.sessionId(1).connectionId(second.connectionId).reason(SessionEndReason.KEY_REVOKED)));
         assertThat(second.takeReceived()).containsExactly("closing KEY_REVOKED");
+    }
+
+    @Test
+    void findsASessionWhoseEndWasLostWithTheLeader() {
+        TestClient client = fixture.logIn(1, 0);
+        fixture.electLeader(1);
+        fixture.advance(1_100);
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+        fixture.leader.sendOutput(encode(
+                new LoginOutputEncoder(),
+                login -> login.loginId(fixture.leader.lastLoginId).status(LoginStatus.UNKNOWN_KEY)));
+        assertThat(client.takeReceived()).containsExactly("closing KEY_REVOKED");
     }
 
     @Test

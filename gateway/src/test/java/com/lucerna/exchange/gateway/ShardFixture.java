@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.gateway.feed.FeedSource;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,6 +29,7 @@ final class ShardFixture {
 
     final MemoryNetwork network = new MemoryNetwork();
     final List<TestOperator> operators = new ArrayList<>();
+    final ArrayDeque<MemoryNetwork.MemoryLink> relayLinks = new ArrayDeque<>();
     final GatewayShard shard;
     TestOperator leader;
     Watermark savedWatermark;
@@ -37,6 +40,10 @@ final class ShardFixture {
     private int connectionCount;
 
     ShardFixture(Watermark watermark) {
+        this(watermark, 0, List.of());
+    }
+
+    ShardFixture(Watermark watermark, int gatewayIndex, List<FeedSource> relays) {
         savedWatermark = watermark;
         List<ClusterEndpoints> clusters = new ArrayList<>();
         for (int generation = 1; generation <= 2; generation++) {
@@ -61,14 +68,24 @@ final class ShardFixture {
             }
         };
         var address = InetSocketAddress.createUnresolved("gateway", 1);
-        shard = new Gateway(0, address, MASTER_SECRET, GatewaySettings.SMALL, () -> clusters, store, new Metrics())
-                .createShard(0, network, () -> MILLISECONDS.toNanos(nowMs), new SplittableRandom(1));
+        var gateway = new Gateway(
+                gatewayIndex, address, MASTER_SECRET, GatewaySettings.SMALL, () -> clusters, store, new Metrics());
+        gateway.setRelays(relays);
+        relays.forEach(relay -> network.addServer(relay.address(), link -> {
+            link.peer = relay.identity();
+            relayLinks.add(link);
+        }));
+        shard = gateway.createShard(0, network, () -> MILLISECONDS.toNanos(nowMs), new SplittableRandom(1));
         runUntilIdle();
     }
 
     /** Returns a shard that follows operator 0 and has completed its start. */
     static ShardFixture createStarted() {
-        var fixture = new ShardFixture(Watermark.NONE);
+        return createStarted(0, List.of());
+    }
+
+    static ShardFixture createStarted(int gatewayIndex, List<FeedSource> relays) {
+        var fixture = new ShardFixture(Watermark.NONE, gatewayIndex, relays);
         fixture.electLeader(0);
         assertThat(fixture.leader.takeReceived()).containsExactly("shard lost");
         fixture.leader.answerQueries();

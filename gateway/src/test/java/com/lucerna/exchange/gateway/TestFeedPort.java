@@ -121,7 +121,11 @@ final class TestFeedPort {
                     encode(new BookEventEncoder(), event -> event.sequence(sequence)));
             link.deliver(encode(
                     new StreamRecordsEncoder(),
-                    records -> records.position(sequence).putRecords(record, 0, record.length)));
+                    records -> records.position(sequence)
+                            .generation(1)
+                            .term(1)
+                            .logIndex(sequence)
+                            .putRecords(record, 0, record.length)));
             nextSequences.put(link, next + 1);
         }
     }

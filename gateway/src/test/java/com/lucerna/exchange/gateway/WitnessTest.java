@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.gateway.cluster.ContradictionException;
 import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,20 @@ class WitnessTest {
         fixture.leader.sendResults(client, 2);
         assertThat(client.takeReceived()).containsExactly("result 1");
         assertThat(askWitness(fixture, fixture.operators.get(3), 2)).containsExactly("witness term=0 index=0");
+    }
+
+    @Test
+    void witnessesFeedEventsToo() {
+        ShardFixture fixture = ShardFixture.createStarted();
+        TestClient client = fixture.logIn(1, 0);
+        client.subscribe(FeedKind.MARKET, 0);
+        fixture.advance(3);
+        fixture.publishThrough(300);
+        fixture.advance(3);
+        assertThat(askWitness(fixture, fixture.operators.get(2), 2)).containsExactly("witness term=1 index=300");
+        fixture.publishThrough(301);
+        fixture.advance(100);
+        assertThat(client.takeReceived()).endsWith("event 300");
     }
 
     @Test

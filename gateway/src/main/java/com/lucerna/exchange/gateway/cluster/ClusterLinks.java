@@ -4,7 +4,6 @@ import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
@@ -102,6 +101,27 @@ public final class ClusterLinks {
         return witness.getReleasedPosition();
     }
 
+    public Watermark getWatermark() {
+        return witness.getWatermark();
+    }
+
+    /** Witnesses the release of what this verified entry covers, or returns false if its term has been superseded. */
+    public boolean tryRelease(int entryGeneration, long entryTerm, long logIndex, long position) {
+        if (!witness.isTermCurrent(entryGeneration, entryTerm)) {
+            return false;
+        }
+        witness.recordRelease(entryGeneration, entryTerm, logIndex, position);
+        return true;
+    }
+
+    /** Witnesses a reply and returns its length, or returns 0, as for an empty reply, if it may not be released. */
+    public int releaseReply(LinkReplyDecoder reply) {
+        int length = reply.replyLength();
+        return length > 0 && tryRelease(reply.generation(), reply.term(), reply.logIndex(), reply.position())
+                ? length
+                : 0;
+    }
+
     /** Returns an estimate of the log time, or 0 before the first leader. */
     public long getLogTimeMs() {
         return leaderTimeMs == 0
@@ -126,7 +146,7 @@ public final class ClusterLinks {
         long nowNs = context.clock().nanoTime();
         Operator best = current;
         int bestRank = current != null && isCurrentWorking ? rankFeedOperator(current.orderLink(), nowNs) : 0;
-        int firstIndex = context.shardId() + context.shardId() / Limits.MAX_SHARDS_PER_GATEWAY;
+        int firstIndex = context.getSpreadIndex();
         for (int step = 0; step < operators.size(); step++) {
             Operator candidate = operators.get((firstIndex + step) % operators.size());
             int rank = rankFeedOperator(candidate.orderLink(), nowNs);
@@ -245,22 +265,19 @@ public final class ClusterLinks {
     }
 
     private void onOutputs(OutputsDecoder outputs) {
-        if (witness.isTermCurrent(outputs.generation(), outputs.term())) {
-            witness.recordRelease(outputs.generation(), outputs.term(), outputs.logIndex(), outputs.position());
+        if (tryRelease(outputs.generation(), outputs.term(), outputs.logIndex(), outputs.position())) {
             listener.onOutputs(
                     outputs.buffer(), outputs.limit() + OutputsDecoder.recordsHeaderLength(), outputs.recordsLength());
         }
     }
 
-    private void onReply(OperatorLink source, LinkReplyDecoder reply) {
-        if (witness.isTermCurrent(source.getIdentity().generation(), source.getTerm())) {
-            listener.onQueryReply(
-                    reply.readId(),
-                    reply.position(),
-                    reply.buffer(),
-                    reply.limit() + LinkReplyDecoder.replyHeaderLength(),
-                    reply.replyLength());
-        }
+    private void onReply(LinkReplyDecoder reply) {
+        listener.onQueryReply(
+                reply.readId(),
+                reply.position(),
+                reply.buffer(),
+                reply.limit() + LinkReplyDecoder.replyHeaderLength(),
+                releaseReply(reply));
     }
 
     private void onWitnessRequest(OperatorLink source, WitnessRequestDecoder request) {
@@ -281,7 +298,7 @@ public final class ClusterLinks {
         public void onMessage(OperatorLink source, int templateId, DirectBuffer buffer, int offset) {
             switch (templateId) {
                 case OutputsDecoder.TEMPLATE_ID -> onOutputs(wrapDecoder(outputsDecoder, buffer, offset));
-                case LinkReplyDecoder.TEMPLATE_ID -> onReply(source, wrapDecoder(replyDecoder, buffer, offset));
+                case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
                 case OperatorStatusDecoder.TEMPLATE_ID -> onStatus(source);
                 case WitnessRequestDecoder.TEMPLATE_ID ->
                     onWitnessRequest(source, wrapDecoder(new WitnessRequestDecoder(), buffer, offset));

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
@@ -48,7 +49,12 @@ public final class OperatorLink {
     }
 
     /** What all links of one shard share. */
-    public record Context(int shardId, Network network, NanoClock clock) {}
+    public record Context(int shardId, Network network, NanoClock clock) {
+        /** Returns a number that differs by one between neighboring shards and between neighboring gateways. */
+        public int getSpreadIndex() {
+            return shardId / Limits.MAX_SHARDS_PER_GATEWAY + shardId % Limits.MAX_SHARDS_PER_GATEWAY;
+        }
+    }
 
     private final Context context;
     private final InetSocketAddress address;

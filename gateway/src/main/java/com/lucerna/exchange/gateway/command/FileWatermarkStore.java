@@ -21,7 +21,7 @@ final class FileWatermarkStore implements WatermarkStore {
     private final AtomicReference<Watermark> highest;
 
     FileWatermarkStore(Path dataDirectory) {
-        file = new StateFile<>(dataDirectory.resolve("watermark.toml"), Saved.class);
+        file = new StateFile<>(dataDirectory.resolve("watermark.json"), Saved.class);
         highest = new AtomicReference<>(file.load().map(Saved::released).orElse(Watermark.NONE));
     }
 

@@ -55,7 +55,7 @@ final class RegistryClusterDirectory implements ClusterDirectory {
     RegistryClusterDirectory(Deployment deployment, Path dataDirectory, Supplier<ClusterHistory> registry) {
         this.deployment = deployment;
         this.registry = registry;
-        cacheFile = new StateFile<>(dataDirectory.resolve("clusters.toml"), Saved.class);
+        cacheFile = new StateFile<>(dataDirectory.resolve("clusters.json"), Saved.class);
         registeredClusters = cacheFile.load().map(Saved::clusters).orElse(List.of());
         readClusterFiles();
         publishEndpoints();

@@ -1,9 +1,7 @@
 package com.lucerna.exchange.gateway.command;
 
-import com.lucerna.exchange.config.TomlFiles;
-import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.RegistryJson;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +11,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /**
- * A small TOML file of recomputable state, replaced atomically. A failure to read or write it is logged and does not
+ * A small JSON file of recomputable state, replaced atomically. A failure to read or write it is logged and does not
  * stop the gateway.
  */
 final class StateFile<T> {
@@ -35,9 +34,9 @@ final class StateFile<T> {
 
     Optional<T> load() {
         try {
-            savedValue = Files.exists(file) ? TomlFiles.read(file, type) : null;
-        } catch (UserInputException exception) {
-            LOGGER.warn("ignoring an unreadable state file: {}", exception.getMessage());
+            savedValue = Files.exists(file) ? RegistryJson.MAPPER.readValue(file, type) : null;
+        } catch (JacksonException exception) {
+            LOGGER.warn("ignoring the unreadable file={}: {}", file, exception.getMessage());
         }
         return Optional.ofNullable(savedValue);
     }
@@ -48,14 +47,14 @@ final class StateFile<T> {
         }
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try {
-            TomlFiles.write(temporaryFile, value);
+            Files.writeString(temporaryFile, RegistryJson.MAPPER.writeValueAsString(value));
             try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
                 channel.force(/* metaData= */ false);
             }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             savedValue = value;
             isFailing = false;
-        } catch (IOException | UncheckedIOException exception) {
+        } catch (IOException exception) {
             if (!isFailing) {
                 LOGGER.warn("cannot save file={}: {}", file, exception.toString());
             }

@@ -16,7 +16,7 @@ final class FeedChannel {
     /** Closes the present link and starts to use {@code newLink}. */
     void replaceLink(OperatorLink newLink) {
         if (link != null) {
-            link.disconnect("another operator serves the feeds");
+            link.disconnect("another source serves the feeds");
         }
         link = newLink;
     }

@@ -12,7 +12,6 @@ import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
-import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayList;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -20,8 +19,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The feeds of one shard. It holds two links to the feed port of one operator: one for live events, and one for
- * replays and queries, whose volume therefore never delays a live event.
+ * The feeds that a shard gets from one source at a time. It holds two links to that source: one for live events, and
+ * one for replays and queries, whose volume therefore never delays a live event.
  */
 public final class Feeds {
     private static final long SELECTION_INTERVAL_NS = MILLISECONDS.toNanos(5);
@@ -47,12 +46,18 @@ public final class Feeds {
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
     private final StreamStartDecoder startDecoder = new StreamStartDecoder();
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
-    private ClusterLinks.@Nullable Operator source;
+    private final FeedSourceSelector selector;
+    private @Nullable FeedSource source;
     private long lastWorkingNs;
     private long nextSelectionNs;
 
     public Feeds(
-            OperatorLink.Context context, ClusterLinks cluster, RandomGenerator random, QueryListener queryListener) {
+            OperatorLink.Context context,
+            ClusterLinks cluster,
+            FeedSourceSelector selector,
+            RandomGenerator random,
+            QueryListener queryListener) {
+        this.selector = selector;
         this.context = context;
         this.cluster = cluster;
         this.queryListener = queryListener;
@@ -92,21 +97,25 @@ public final class Feeds {
         return depth.fanOut(nowNs);
     }
 
+    boolean isWorking(long nowNs) {
+        return liveChannel.isResponsive(nowNs) && bulkChannel.isResponsive(nowNs);
+    }
+
     public void pollTimers(long nowNs) {
         if (nowNs - nextSelectionNs < 0) {
             return;
         }
         nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
-        if (liveChannel.isResponsive(nowNs) && bulkChannel.isResponsive(nowNs)) {
+        if (isWorking(nowNs)) {
             lastWorkingNs = nowNs;
         }
-        ClusterLinks.Operator selected = cluster.selectFeedOperator(source, nowNs - lastWorkingNs < SOURCE_TIMEOUT_NS);
+        FeedSource selected = selector.selectSource(nowNs - lastWorkingNs < SOURCE_TIMEOUT_NS, nowNs);
         if (selected != null && !selected.equals(source)) {
             source = selected;
             lastWorkingNs = nowNs;
-            PeerIdentity identity = selected.orderLink().getIdentity();
-            liveChannel.replaceLink(new OperatorLink(context, selected.feedAddress(), identity, handler));
-            bulkChannel.replaceLink(new OperatorLink(context, selected.feedAddress(), identity, handler));
+
+            liveChannel.replaceLink(new OperatorLink(context, selected.address(), selected.identity(), handler));
+            bulkChannel.replaceLink(new OperatorLink(context, selected.address(), selected.identity(), handler));
         }
         liveChannel.pollTimers(nowNs);
         bulkChannel.pollTimers(nowNs);
@@ -118,7 +127,13 @@ public final class Feeds {
         return (long) kind << Integer.SIZE | Integer.toUnsignedLong(key);
     }
 
-    private void onRecords(FeedChannel channel, StreamRecordsDecoder records) {
+    private void onRecords(OperatorLink link, FeedChannel channel, StreamRecordsDecoder records) {
+        if (!cluster.tryRelease(records.generation(), records.term(), records.logIndex(), records.position())) {
+            if (records.recordsLength() > 0) {
+                link.disconnect("its records are of the superseded term=" + records.term());
+            }
+            return;
+        }
         DirectBuffer buffer = records.buffer();
         int offset = records.limit() + StreamRecordsDecoder.recordsHeaderLength();
         int endOffset = offset + records.recordsLength();
@@ -157,10 +172,11 @@ public final class Feeds {
 
     private void onReply(LinkReplyDecoder reply) {
         int offset = reply.limit() + LinkReplyDecoder.replyHeaderLength();
+        int length = cluster.releaseReply(reply);
         if (DepthFeed.ownsQuery(reply.readId())) {
-            depth.onReply(reply.readId(), reply.buffer(), offset, reply.replyLength());
+            depth.onReply(reply.readId(), reply.buffer(), offset, length);
         } else {
-            queryListener.onFeedReply(reply.readId(), reply.position(), reply.buffer(), offset, reply.replyLength());
+            queryListener.onFeedReply(reply.readId(), reply.position(), reply.buffer(), offset, length);
         }
     }
 
@@ -185,7 +201,7 @@ public final class Feeds {
         public void onMessage(OperatorLink link, int templateId, DirectBuffer buffer, int offset) {
             switch (templateId) {
                 case StreamRecordsDecoder.TEMPLATE_ID ->
-                    onRecords(getChannel(link), wrapDecoder(recordsDecoder, buffer, offset));
+                    onRecords(link, getChannel(link), wrapDecoder(recordsDecoder, buffer, offset));
                 case StreamStartDecoder.TEMPLATE_ID ->
                     onStart(getChannel(link), wrapDecoder(startDecoder, buffer, offset));
                 case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));

@@ -23,6 +23,9 @@ final class SequencedStream {
         long nextSequence;
         long resumePosition;
 
+        /** The link was lost with neither a sequence number nor a position from which to resume. */
+        boolean mayHaveGap;
+
         Upstream(FeedChannel channel) {
             this.channel = channel;
         }
@@ -39,6 +42,7 @@ final class SequencedStream {
                 isStarted = false;
                 nextSequence = UNKNOWN;
                 resumePosition = 0;
+                mayHaveGap = false;
                 channel.unsubscribe(kind, key);
             }
         }
@@ -144,13 +148,14 @@ final class SequencedStream {
         Upstream upstream = getUpstream(channel);
         if (upstream.isStarted) {
             upstream.resumePosition = Math.max(upstream.resumePosition, channel.getPosition());
+            upstream.mayHaveGap = upstream.nextSequence == UNKNOWN && upstream.resumePosition == 0;
         }
         upstream.isStarted = false;
         upstream.pendingStartCount = 0;
         reportIfUnused();
     }
 
-    void onStart(FeedChannel channel, long nextSequence, boolean hasGap) {
+    void onStart(FeedChannel channel, long nextSequence, boolean isGapReported) {
         Upstream upstream = getUpstream(channel);
         if (upstream.pendingStartCount == 0 || --upstream.pendingStartCount > 0) {
             return;
@@ -159,6 +164,8 @@ final class SequencedStream {
             reportIfUnused();
             return;
         }
+        boolean hasGap = isGapReported || upstream.mayHaveGap;
+        upstream.mayHaveGap = false;
         upstream.isStarted = true;
         // An operator that lags behind the previous one starts at events that were already delivered.
         upstream.nextSequence =

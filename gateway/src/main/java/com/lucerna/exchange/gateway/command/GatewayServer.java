@@ -1,0 +1,175 @@
+package com.lucerna.exchange.gateway.command;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.gateway.Gateway;
+import com.lucerna.exchange.gateway.GatewayExtension;
+import com.lucerna.exchange.gateway.GatewaySettings;
+import com.lucerna.exchange.gateway.GatewayShard;
+import com.lucerna.exchange.gateway.feed.FeedSource;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.PeerIdentity;
+import com.lucerna.exchange.transport.TlsCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.SystemNanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running gateway: one thread per shard, the background work, the status endpoint and the extensions. */
+final class GatewayServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
+    private static final long DIRECTORY_INTERVAL_MS = 200;
+    private static final long WATERMARK_INTERVAL_MS = 1_000;
+    private static final long DRAIN_POLL_INTERVAL_MS = 5;
+
+    private final int gatewayIndex;
+    private final List<GatewayShard> shards = new ArrayList<>();
+    private final List<GatewayExtension> extensions = new ArrayList<>();
+
+    /** Closed in reverse order of creation. */
+    private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private GatewayServer(int gatewayIndex) {
+        this.gatewayIndex = gatewayIndex;
+    }
+
+    static GatewayServer start(Deployment deployment, int gatewayIndex) throws IOException {
+        var server = new GatewayServer(gatewayIndex);
+        try {
+            server.startServices(deployment);
+            return server;
+        } catch (IOException | RuntimeException exception) {
+            server.close();
+            throw exception;
+        }
+    }
+
+    private void startServices(Deployment deployment) throws IOException {
+        ExchangeConfig.GatewayConfig config = deployment.exchange().getGateway(gatewayIndex);
+        String nodeName = Deployment.getGatewayName(gatewayIndex);
+        GatewaySettings settings = deployment.loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS);
+        byte[] masterSecret = SecretFiles.readSecret(deployment.getMasterSecretFile(nodeName));
+        Path dataDirectory = Files.createDirectories(deployment.getDataDirectory(nodeName));
+        lockDirectory(dataDirectory);
+
+        var watermarkStore = new FileWatermarkStore(dataDirectory);
+        resources.push(watermarkStore::writeFile);
+        HttpRegistry registry = HttpRegistry.createClient(deployment);
+        var directory = new RegistryClusterDirectory(deployment, dataDirectory, registry::getClusters);
+        startPeriodicTask("gateway-directory", directory::refresh, DIRECTORY_INTERVAL_MS);
+        startPeriodicTask("gateway-watermark", watermarkStore::writeFile, WATERMARK_INTERVAL_MS);
+
+        var metrics = new Metrics();
+        var gateway = new Gateway(
+                gatewayIndex, config.resolveAddress(), masterSecret, settings, directory, watermarkStore, metrics);
+        gateway.setRelays(settings.relays().stream()
+                .map(relay -> resolveRelay(deployment, relay))
+                .toList());
+        startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));
+        resources.push(new TelemetryServer(
+                new InetSocketAddress(config.host(), config.statusPort()),
+                metrics,
+                () -> getStatus().ready(),
+                () -> RegistryJson.MAPPER.writeValueAsString(getStatus())));
+        for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
+            extension.start(deployment, gatewayIndex, metrics);
+            extensions.add(extension);
+        }
+        LOGGER.info("gateway={} listens on address={} shards={}", gatewayIndex, config.resolveAddress(), shards.size());
+    }
+
+    private static FeedSource resolveRelay(Deployment deployment, GatewaySettings.Relay relay) {
+        return new FeedSource(
+                new InetSocketAddress(
+                        deployment.exchange().getGateway(relay.gateway()).host(), relay.port()),
+                new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, relay.gateway()));
+    }
+
+    /** Shards share their port, so binding it does not exclude a second process with the same shard ids. */
+    private void lockDirectory(Path dataDirectory) throws IOException {
+        FileChannel lockFile =
+                FileChannel.open(dataDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        resources.push(lockFile);
+        if (lockFile.tryLock() == null) {
+            throw new UserInputException("gateway id=" + gatewayIndex + " is already running in " + dataDirectory);
+        }
+    }
+
+    private void startPeriodicTask(String threadName, Runnable task, long intervalMs) {
+        Thread thread = Thread.ofPlatform().name(threadName).daemon().start(() -> {
+            try {
+                while (!Thread.currentThread().isInterrupted()) {
+                    runLogged(threadName, task);
+                    Thread.sleep(intervalMs);
+                }
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        resources.push(thread::interrupt);
+    }
+
+    private static void runLogged(String taskName, Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException exception) {
+            LOGGER.error("task={} failed", taskName, exception);
+        }
+    }
+
+    private void startShards(Gateway gateway, int shardCount, TlsCredentials credentials) {
+        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+            var loop = new AgentLoop("gateway-shard-" + shardIndex);
+            resources.push(loop);
+            GatewayShard shard = gateway.createShard(
+                    shardIndex, loop.createNetwork(credentials), SystemNanoClock.INSTANCE, new SecureRandom());
+            shards.add(shard);
+            loop.start(shard);
+        }
+    }
+
+    private GatewayStatus getStatus() {
+        return GatewayStatus.collect(gatewayIndex, shards);
+    }
+
+    /** Moves the clients to other gateways, and returns once they have left or have been disconnected. */
+    void drain() throws InterruptedException {
+        LOGGER.info(
+                "gateway={} is draining sessions={}", gatewayIndex, getStatus().sessionCount());
+        stopExtensions();
+        shards.forEach(GatewayShard::requestDrain);
+        while (!shards.stream().allMatch(GatewayShard::isDrained)) {
+            Thread.sleep(DRAIN_POLL_INTERVAL_MS);
+        }
+    }
+
+    private void stopExtensions() {
+        while (!extensions.isEmpty()) {
+            runLogged("stop-extension", extensions.removeLast()::stop);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopExtensions();
+        CloseHelper.closeAll(error -> LOGGER.warn("cannot close a resource", error), resources);
+        resources.clear();
+    }
+}

@@ -1,0 +1,227 @@
+package com.lucerna.exchange.gateway.feed;
+
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.LinkReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamSubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkListener;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * Serves market streams and conflated depth to the shards of other gateways, in the protocol of an operator's feed
+ * port. The operators then send each public event once per relay, however many gateways and shards there are.
+ */
+public final class FeedRelay implements LinkListener {
+    private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(50);
+    private static final int MAX_RECORDS_BYTES = 64 << 10;
+    private static final long MAX_QUEUE_BYTES = 32 << 20;
+
+    /** One link from a downstream shard. */
+    private final class Downstream {
+        final Link link;
+        final Int2ObjectHashMap<MarketSink> sinksByMarketId = new Int2ObjectHashMap<>();
+        final MutableDirectBuffer records = new ExpandableArrayBuffer();
+        int recordsLength;
+
+        Downstream(Link link) {
+            this.link = link;
+        }
+
+        void sendRecords() {
+            if (recordsLength > 0) {
+                Watermark watermark = cluster.getWatermark();
+                send(writer.begin(recordsEncoder)
+                        .generation(watermark.generation())
+                        .term(watermark.term())
+                        .logIndex(watermark.logIndex())
+                        .putRecords(records, 0, recordsLength));
+                recordsLength = 0;
+            }
+        }
+
+        void send(MessageEncoderFlyweight encoder) {
+            link.send(writer.getBuffer(), 0, MessageWriter.getMessageLength(encoder));
+        }
+    }
+
+    /** One downstream subscription. It answers its request with exactly one start, even if it is cancelled first. */
+    private final class MarketSink implements FeedSink {
+        final Downstream downstream;
+        final int marketId;
+        final Subscription subscription;
+        boolean isStarted;
+
+        MarketSink(Downstream downstream, int marketId, long fromSequence) {
+            this.downstream = downstream;
+            this.marketId = marketId;
+            subscription = feeds.subscribeToStream(this, StreamKind.MARKET, marketId, fromSequence);
+        }
+
+        void cancel() {
+            subscription.cancel();
+            if (!isStarted) {
+                sendSubscriptionReply(FeedKind.MARKET, marketId, SubscriptionStatus.ACTIVE, 0);
+            }
+        }
+
+        @Override
+        public void sendEvent(DirectBuffer buffer, int offset, int length) {
+            OutputRecord.putHeader(
+                    downstream.records, downstream.recordsLength, OutputRecord.ROUTE_MARKET, marketId, length);
+            downstream.records.putBytes(downstream.recordsLength + OutputRecord.HEADER_BYTES, buffer, offset, length);
+            downstream.recordsLength += OutputRecord.HEADER_BYTES + length;
+            if (downstream.recordsLength >= MAX_RECORDS_BYTES) {
+                downstream.sendRecords();
+            }
+        }
+
+        @Override
+        public void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence) {
+            downstream.sendRecords();
+            if (isStarted) {
+                // A later gap must not be taken for the answer to a request, so the shard is made to subscribe again.
+                downstream.link.close();
+                return;
+            }
+            isStarted = true;
+            downstream.send(writer.begin(new StreamStartEncoder()).stream(StreamKind.MARKET)
+                    .key(marketId)
+                    .nextSequence(nextSequence)
+                    .hasGap(status == SubscriptionStatus.GAP ? Flag.YES : Flag.NO));
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return downstream.link.getQueuedBytes();
+        }
+    }
+
+    private final Feeds feeds;
+    private final ClusterLinks cluster;
+    private final NanoClock clock;
+    private final RelayDepthCache depthCache;
+    private final List<Downstream> downstreams = new ArrayList<>();
+    private final MessageWriter writer = new MessageWriter();
+    private final StreamRecordsEncoder recordsEncoder = new StreamRecordsEncoder();
+    private final OperatorStatusEncoder statusEncoder = new OperatorStatusEncoder();
+    private long nextStatusNs;
+
+    public FeedRelay(Feeds feeds, ClusterLinks cluster, NanoClock clock) {
+        this.feeds = feeds;
+        this.cluster = cluster;
+        this.clock = clock;
+        depthCache = new RelayDepthCache(feeds);
+        nextStatusNs = clock.nanoTime();
+    }
+
+    /** Flushes every downstream link, so that each costs at most one write per call. */
+    public void pollTimers(long nowNs) {
+        boolean isStatusDue = nowNs - nextStatusNs >= 0;
+        if (isStatusDue) {
+            nextStatusNs = nowNs + STATUS_INTERVAL_NS;
+            depthCache.removeUnusedEntries(nowNs);
+        }
+        for (int index = 0; index < downstreams.size(); index++) {
+            Downstream downstream = downstreams.get(index);
+            downstream.sendRecords();
+            if (isStatusDue) {
+                downstream.send(writer.begin(statusEncoder)
+                        .role(feeds.isWorking(nowNs) ? OperatorRole.FOLLOWER : OperatorRole.RECOVERING));
+            }
+            downstream.link.flush();
+            if (downstream.link.getQueuedBytes() > MAX_QUEUE_BYTES) {
+                downstream.link.close();
+            }
+        }
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (link.getPeer().role() != PeerIdentity.Role.GATEWAY) {
+            link.close();
+            return;
+        }
+        var downstream = new Downstream(link);
+        link.setAttachment(downstream);
+        downstreams.add(downstream);
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+        if (!(link.getAttachment() instanceof Downstream downstream)) {
+            return;
+        }
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case StreamSubscribeDecoder.TEMPLATE_ID -> {
+                var request = wrapDecoder(new StreamSubscribeDecoder(), buffer, offset);
+                cancelSubscription(downstream, request.key());
+                downstream.sinksByMarketId.put(
+                        request.key(), new MarketSink(downstream, request.key(), request.fromSequence()));
+            }
+            case StreamUnsubscribeDecoder.TEMPLATE_ID ->
+                cancelSubscription(
+                        downstream,
+                        wrapDecoder(new StreamUnsubscribeDecoder(), buffer, offset)
+                                .key());
+            case LinkQueryDecoder.TEMPLATE_ID ->
+                answerQuery(downstream, wrapDecoder(new LinkQueryDecoder(), buffer, offset));
+            default -> {
+                // A relay does not need the shard's id.
+            }
+        }
+    }
+
+    private static void cancelSubscription(Downstream downstream, int marketId) {
+        MarketSink sink = downstream.sinksByMarketId.remove(marketId);
+        if (sink != null) {
+            sink.cancel();
+        }
+    }
+
+    private void answerQuery(Downstream downstream, LinkQueryDecoder linkQuery) {
+        DepthQueryDecoder query = wrapDecoder(
+                new DepthQueryDecoder(), linkQuery.buffer(), linkQuery.limit() + LinkQueryDecoder.queryHeaderLength());
+        Watermark watermark = cluster.getWatermark();
+        LinkReplyEncoder reply = writer.begin(new LinkReplyEncoder())
+                .readId(linkQuery.readId())
+                .generation(watermark.generation())
+                .term(watermark.term())
+                .logIndex(watermark.logIndex());
+        depthCache.answerQuery(query.marketId(), query.levelCount(), reply, clock.nanoTime());
+        downstream.send(reply);
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.getAttachment() instanceof Downstream downstream) {
+            downstreams.remove(downstream);
+            downstream.sinksByMarketId.values().forEach(sink -> sink.subscription.cancel());
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package com.lucerna.exchange.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.gateway.feed.FeedSource;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RelayTest {
+    private static final List<FeedSource> RELAYS = List.of(new FeedSource(
+            InetSocketAddress.createUnresolved("relay", 1), new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 1)));
+
+    private final ShardFixture relay = ShardFixture.createStarted(1, RELAYS);
+    private final ShardFixture first = ShardFixture.createStarted(0, RELAYS);
+    private final ShardFixture second = ShardFixture.createStarted(2, RELAYS);
+    private boolean isRelayFrozen;
+
+    private void advance(int durationMs) {
+        for (int step = 0; step < durationMs; step++) {
+            for (ShardFixture downstream : List.of(first, second)) {
+                while (!downstream.relayLinks.isEmpty()) {
+                    MemoryNetwork.MemoryLink link = downstream.relayLinks.removeFirst();
+                    relay.network.acceptAtRelay(link);
+                }
+                downstream.advance(1);
+            }
+            relay.advance(isRelayFrozen ? 0 : 1);
+        }
+    }
+
+    private void publishThrough(long sequence) {
+        List.of(relay, first, second).forEach(fixture -> fixture.publishThrough(sequence));
+        advance(10);
+    }
+
+    private static long countSubscriptions(ShardFixture fixture) {
+        return fixture.operators.stream()
+                .mapToLong(operator -> operator.feedPort.countSubscriptions())
+                .sum();
+    }
+
+    @Test
+    void servesAllGatewaysFromOneSubscriptionAndFallsBackToTheOperators() {
+        advance(200);
+        TestClient live = first.logIn(1, 0);
+        TestClient late = second.logIn(1, 0);
+        live.subscribe(FeedKind.MARKET, 0);
+        advance(10);
+        publishThrough(2);
+        late.subscribe(FeedKind.MARKET, 2);
+        advance(10);
+        publishThrough(3);
+        assertThat(countSubscriptions(relay)).isEqualTo(1);
+        assertThat(countSubscriptions(first) + countSubscriptions(second)).isZero();
+
+        isRelayFrozen = true;
+        publishThrough(4);
+        advance(400);
+        assertThat(live.takeReceived()).containsExactly("MARKET ACTIVE 1", "event 1", "event 2", "event 3", "event 4");
+        assertThat(late.takeReceived()).containsExactly("MARKET ACTIVE 2", "event 2", "event 3", "event 4");
+    }
+
+    @Test
+    void relaysDepthAndItsRejection() {
+        advance(200);
+        TestClient deep = first.logIn(1, 0);
+        TestClient shallow = second.logIn(1, 0);
+        deep.subscribeToDepth(TestFeedPort.MARKET_ID, 2, 100);
+        shallow.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 100);
+        advance(200);
+        shallow.subscribeToDepth(TestFeedPort.MARKET_ID + 1, 1, 100);
+        advance(100);
+        assertThat(deep.takeReceived()).containsExactly("DEPTH ACTIVE 0", "depth 0 bids 99 98 asks 101 102");
+        assertThat(shallow.takeReceived())
+                .containsExactly("DEPTH ACTIVE 0", "depth 0 bids 99 asks 101", "DEPTH ACTIVE 0", "DEPTH REJECTED 0");
+        assertThat(first.operators).allMatch(operator -> operator.feedPort.depthQueryCount == 0);
+    }
+}
