@@ -46,6 +46,18 @@ final class LinkBuffers {
         return queue;
     }
 
+    /** Copies {@code bytes} to a borrowed queue, or returns null if there are none. */
+    @Nullable
+    ByteQueue saveBytes(byte[] bytes) {
+        if (bytes.length == 0) {
+            return null;
+        }
+        ByteQueue queue = acquireQueue();
+        queue.getWriteView(bytes.length).put(bytes);
+        queue.commit(bytes.length);
+        return queue;
+    }
+
     void releaseQueue(@Nullable ByteQueue queue) {
         if (queue == null) {
             return;

@@ -2,6 +2,7 @@ package com.lucerna.exchange.transport;
 
 import io.netty.channel.unix.Socket;
 import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,7 @@ final class TlsHandshake {
     private final Socket socket;
     private final LinkKind kind;
     private final boolean isServer;
+    private final ByteArrayOutputStream earlyPlaintext = new ByteArrayOutputStream(0);
     private @Nullable SSLEngine engine;
     private byte[] unreadCiphertext = new byte[0];
     private @Nullable PeerIdentity peer;
@@ -82,6 +84,11 @@ final class TlsHandshake {
         return unreadCiphertext;
     }
 
+    /** Returns the application data that the engine decrypted in the call that finished the handshake. */
+    byte[] getEarlyPlaintext() {
+        return earlyPlaintext.toByteArray();
+    }
+
     void releaseEngine() {
         ReferenceCountUtil.release(engine);
         engine = null;
@@ -108,8 +115,13 @@ final class TlsHandshake {
             sendAlert(activeEngine, scratch.output(), e);
             throw e;
         }
-        unreadCiphertext = new byte[input.remaining()];
-        input.get(unreadCiphertext);
+        unreadCiphertext = copyRemaining(input);
+    }
+
+    private static byte[] copyRemaining(ByteBuffer buffer) {
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.get(bytes);
+        return bytes;
     }
 
     /** Returns true once the handshake has finished, and false if it needs more input. */
@@ -127,9 +139,11 @@ final class TlsHandshake {
                     ? wrapAndSend(activeEngine, output)
                     : activeEngine.unwrap(input, output.clear());
             if (result.getStatus() == SSLEngineResult.Status.CLOSED
-                    || result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW
-                    || (status != HandshakeStatus.NEED_WRAP && result.bytesProduced() > 0)) {
+                    || result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
                 throw new SSLException("unexpected engine status=" + result.getStatus());
+            }
+            if (status != HandshakeStatus.NEED_WRAP) {
+                earlyPlaintext.writeBytes(copyRemaining(output.flip()));
             }
             if (status != HandshakeStatus.NEED_WRAP
                     && result.getHandshakeStatus() == status

@@ -227,6 +227,7 @@ final class TlsLink extends Selectable implements Link {
             setInterest(READABLE);
         } else {
             records = new TlsRecordLayer(getSocket(), step.getEngine(), buffers, step.getUnreadCiphertext());
+            undeliveredInput = buffers.saveBytes(step.getEarlyPlaintext());
             handshake = null;
             peer = authenticatedPeer;
             state = State.OPEN;

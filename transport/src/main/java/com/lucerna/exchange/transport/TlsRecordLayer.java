@@ -25,11 +25,7 @@ final class TlsRecordLayer {
         this.socket = socket;
         this.engine = engine;
         this.buffers = buffers;
-        if (initialCiphertext.length > 0) {
-            unreadCiphertext = buffers.acquireQueue();
-            unreadCiphertext.getWriteView(initialCiphertext.length).put(initialCiphertext);
-            unreadCiphertext.commit(initialCiphertext.length);
-        }
+        this.unreadCiphertext = buffers.saveBytes(initialCiphertext);
     }
 
     /** Reads up to {@code maxBytes} once and appends their plaintext. Returns false at the end of the stream. */

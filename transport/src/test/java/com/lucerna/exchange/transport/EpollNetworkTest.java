@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class EpollNetworkTest {
@@ -174,7 +175,8 @@ class EpollNetworkTest {
         assertThat(server.links).isEmpty();
     }
 
-    @Test
+    /** Repeated, because the first frame only sometimes arrives together with the end of the handshake. */
+    @RepeatedTest(10)
     void servesAClientThatUsesTheTlsOfTheJdk() throws Exception {
         listen(GATEWAY, LinkKind.CLIENT);
         server.onFrame = () -> {

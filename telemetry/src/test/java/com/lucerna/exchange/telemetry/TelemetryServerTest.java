@@ -1,0 +1,71 @@
+package com.lucerna.exchange.telemetry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TelemetryServerTest {
+    private final Metrics metrics = new Metrics();
+    private final AtomicBoolean isHealthy = new AtomicBoolean();
+    private final TelemetryServer server = new TelemetryServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), metrics, isHealthy::get, () -> "{\"term\":3}");
+
+    @AfterEach
+    void closeServer() {
+        server.close();
+    }
+
+    @Test
+    void exportsEveryKindOfInstrumentWithItsLabels() throws Exception {
+        metrics.withLabel("shard", 0)
+                .createCounter("requests_total", "Requests")
+                .add(5);
+        metrics.withLabel("shard", 1).createCounter("requests", "Requests").increment();
+        metrics.createGauge("queue_bytes", "Queue").setValue(-7);
+        Histogram histogram = metrics.createHistogram("sync_ns", "Sync");
+        histogram.recordValue(6);
+        histogram.recordValue(7);
+
+        assertThat(fetch("/metrics").body().lines())
+                .contains(
+                        "lucerna_requests_total{shard=\"0\"} 5.0",
+                        "lucerna_requests_total{shard=\"1\"} 1.0",
+                        "lucerna_queue_bytes -7.0",
+                        "lucerna_sync_ns_bucket{le=\"4.0\"} 0",
+                        "lucerna_sync_ns_bucket{le=\"6.0\"} 1",
+                        "lucerna_sync_ns_bucket{le=\"8.0\"} 2",
+                        "lucerna_sync_ns_sum 13.0");
+    }
+
+    @Test
+    void servesHealthAndStatus() throws Exception {
+        assertThat(fetch("/health").statusCode()).isEqualTo(503);
+        isHealthy.set(true);
+        assertThat(fetch("/health").statusCode()).isEqualTo(200);
+        assertThat(fetch("/status").body()).isEqualTo("{\"term\":3}\n");
+    }
+
+    @Test
+    void putsEachValueInTheFirstBucketThatHoldsIt() {
+        for (long value = 2; value < 100_000; value++) {
+            int index = Histogram.getBucketIndex(value);
+            assertThat(value).isBetween(Histogram.getUpperBound(index - 1) + 1, Histogram.getUpperBound(index));
+        }
+    }
+
+    private HttpResponse<String> fetch(String path) throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
