@@ -29,6 +29,7 @@
     <module>simulator</module>
     <module>loadgen</module>
     <module>benchmarks</module>
+    <module>examples/market-maker</module>
     <module>cli</module>
   </modules>
 

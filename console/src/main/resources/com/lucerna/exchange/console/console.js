@@ -11,7 +11,9 @@ const formatCount = (value) => (value === undefined ? "" : Math.round(value).toL
 function renderTable(id, headings, rows) {
   const table = /** @type {HTMLTableElement} */ (getElement(id));
   table.replaceChildren();
-  table.insertRow().append(...headings.map((textContent) => Object.assign(document.createElement("th"), { textContent })));
+  table
+    .insertRow()
+    .append(...headings.map((textContent) => Object.assign(document.createElement("th"), { textContent })));
   for (const { cells, tone } of rows) {
     const row = Object.assign(table.insertRow(), { className: tone ?? "" });
     cells.forEach((cell) => (row.insertCell().textContent = String(cell ?? "")));
@@ -45,7 +47,11 @@ function renderChart(id, samples, keys) {
     ]),
     createShape("text", { x: left, y: bottom + 14 }, `${Math.round(spanMs / 1000)} s ago`),
     createShape("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
-    ...keys.map((key) => createShape("polyline", { points: samples.map((sample) => `${toX(sample.timeMs)},${toY(sample[key])}`).join(" ") })),
+    ...keys.map((key) =>
+      createShape("polyline", {
+        points: samples.map((sample) => `${toX(sample.timeMs)},${toY(sample[key])}`).join(" "),
+      }),
+    ),
   );
 }
 
@@ -69,31 +75,70 @@ function renderCluster(cluster) {
   const operators = servers.filter(([, server]) => server.kind === "OPERATOR");
   getElement("exchange").textContent = cluster.exchangeId;
   renderLoad(cluster.samples);
-  renderTable("operators", ["Operator", "Role", "Epoch", "Verified position", "Lag, ms"],
+  renderTable(
+    "operators",
+    ["Operator", "Role", "Epoch", "Verified position", "Lag, ms"],
     operators.map(([name, { state, status }]) => ({
       cells: [name, state, status?.epoch, formatCount(status?.verifiedPosition), formatCount(status?.lagMs)],
       tone: getTone(state),
-    })));
-  renderTable("servers", ["Server", "State", "Sessions"],
-    servers.filter(([, server]) => server.kind !== "OPERATOR").map(([name, { state, status }]) => ({ cells: [name, state, formatCount(status?.sessionCount)], tone: getTone(state) })));
-  renderTable("checkpoints", ["Epoch", "Cluster", "Position", "State digest", "Signers"],
+    })),
+  );
+  renderTable(
+    "servers",
+    ["Server", "State", "Sessions"],
+    servers
+      .filter(([, server]) => server.kind !== "OPERATOR")
+      .map(([name, { state, status }]) => ({
+        cells: [name, state, formatCount(status?.sessionCount)],
+        tone: getTone(state),
+      })),
+  );
+  renderTable(
+    "checkpoints",
+    ["Epoch", "Cluster", "Position", "State digest", "Signers"],
     (cluster.checkpoints ?? []).reverse().map((/** @type {any} */ { checkpoint, signatures }) => ({
-      cells: [checkpoint.epoch, checkpoint.generation, formatCount(checkpoint.inputPosition), `${checkpoint.stateDigest.slice(0, 16)}…`, signatures.map((/** @type {any} */ signature) => signature.memberId).join(", ")],
-    })));
+      cells: [
+        checkpoint.epoch,
+        checkpoint.generation,
+        formatCount(checkpoint.inputPosition),
+        `${checkpoint.stateDigest.slice(0, 16)}…`,
+        signatures.map((/** @type {any} */ signature) => signature.memberId).join(", "),
+      ],
+    })),
+  );
   renderUpgrades(cluster.clusters ?? [], operators.map(([, server]) => server.status).filter(Boolean));
 }
 
 /** Shows each later cluster: one that is announced, or running and not announced yet.
  * @param {any[]} records @param {any[]} statuses */
 function renderUpgrades(records, statuses) {
-  const generations = new Set([...records.map((record) => record.announcement.cluster.generation), ...statuses.map((status) => status.generation)]);
+  const generations = new Set([
+    ...records.map((record) => record.announcement.cluster.generation),
+    ...statuses.map((status) => status.generation),
+  ]);
   generations.delete(1);
-  renderTable("upgrades", ["Cluster", "Handoff epoch", "Registry", "Handoff", "Replayed a second", "Lag, ms"],
-    [...generations].sort((first, second) => second - first).map((generation) => {
-      const record = records.findLast((candidate) => candidate.announcement.cluster.generation === generation);
-      const status = statuses.filter((candidate) => candidate.generation === generation).sort((first, second) => first.lagMs - second.lagMs)[0];
-      return { cells: [generation, record?.announcement.handoffEpoch, record?.state ?? "NOT ANNOUNCED", status?.handoffPhase, formatCount(status?.commandsPerSecond), formatCount(status?.lagMs)] };
-    }));
+  renderTable(
+    "upgrades",
+    ["Cluster", "Handoff epoch", "Registry", "Handoff", "Replayed a second", "Lag, ms"],
+    [...generations]
+      .sort((first, second) => second - first)
+      .map((generation) => {
+        const record = records.findLast((candidate) => candidate.announcement.cluster.generation === generation);
+        const status = statuses
+          .filter((candidate) => candidate.generation === generation)
+          .sort((first, second) => first.lagMs - second.lagMs)[0];
+        return {
+          cells: [
+            generation,
+            record?.announcement.handoffEpoch,
+            record?.state ?? "NOT ANNOUNCED",
+            status?.handoffPhase,
+            formatCount(status?.commandsPerSecond),
+            formatCount(status?.lagMs),
+          ],
+        };
+      }),
+  );
 }
 
 /** @param {any} view */
@@ -107,9 +152,19 @@ function renderMarket(view) {
   getElement("mark").textContent = view.error ?? (view.mark ? `mark ${view.mark}, ${view.mode}` : "");
   /** @param {string} side @param {string} tone */
   const toRow = (side, tone) => (/** @type {any} */ level) => ({ cells: [side, level.price, level.quantity], tone });
-  renderTable("book", ["Side", "Price", "Quantity"], [...(view.asks ?? []).reverse().map(toRow("ask", "bad")), ...(view.bids ?? []).map(toRow("bid", "good"))]);
-  renderTable("trades", ["Trade time", "Price", "Quantity"],
-    (view.trades ?? []).map((/** @type {any} */ trade) => ({ cells: [new Date(trade.timeMs).toLocaleTimeString("en-GB"), trade.price, trade.quantity], tone: trade.side === "BUY" ? "good" : "bad" })));
+  renderTable(
+    "book",
+    ["Side", "Price", "Quantity"],
+    [...(view.asks ?? []).reverse().map(toRow("ask", "bad")), ...(view.bids ?? []).map(toRow("bid", "good"))],
+  );
+  renderTable(
+    "trades",
+    ["Trade time", "Price", "Quantity"],
+    (view.trades ?? []).map((/** @type {any} */ trade) => ({
+      cells: [new Date(trade.timeMs).toLocaleTimeString("en-GB"), trade.price, trade.quantity],
+      tone: trade.side === "BUY" ? "good" : "bad",
+    })),
+  );
 }
 
 /** @param {() => string} getPath @param {(data: any) => void} render */
@@ -124,8 +179,11 @@ async function pollForever(getPath, render) {
   }
 }
 
-pollForever(() => "api/cluster", (cluster) => {
-  getElement("problem").textContent = cluster.leader ? (cluster.registryError ?? "") : "No operator leads.";
-  renderCluster(cluster);
-});
+pollForever(
+  () => "api/cluster",
+  (cluster) => {
+    getElement("problem").textContent = cluster.leader ? (cluster.registryError ?? "") : "No operator leads.";
+    renderCluster(cluster);
+  },
+);
 pollForever(() => `api/markets/${/** @type {HTMLSelectElement} */ (getElement("market")).value || 1}`, renderMarket);
