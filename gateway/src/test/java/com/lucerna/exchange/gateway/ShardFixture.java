@@ -151,7 +151,9 @@ final class ShardFixture {
         }
     }
 
-    void runUntilIdle() {
+    void pauseShard(int durationMs) { nowMs += durationMs; }
+
+ void runUntilIdle() {
         while (shard.doWork() > 0) {
             Thread.onSpinWait();
         }

@@ -89,7 +89,10 @@ public final class ClusterLinks {
         return context.clock().nanoTime() - lastLeaderContactNs;
     }
 
-    public int getGeneration() {
+    /** Stops a time in which this shard did not run from counting as the leader's silence. */
+public void excludeOwnStall(long stallNs) { lastLeaderContactNs += stallNs; }
+
+public int getGeneration() {
         return generation;
     }
 
