@@ -1,0 +1,187 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.service.RestoreRequest;
+import com.lucerna.exchange.operator.snapshot.SnapshotCluster.Node;
+import com.lucerna.exchange.storage.MemoryVolume;
+import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.storage.VolumeFile;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotRestoreTest {
+    private static final RestoreRequest ANY_SNAPSHOT = new RestoreRequest(0, 0);
+
+    private final SnapshotCluster cluster = new SnapshotCluster();
+    private final List<Node> nodes = cluster.nodes;
+    private final Node node = nodes.getFirst();
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void startsFromGenesisWithoutACertifiedSnapshot() {
+        node.saveState(1, 1);
+        cluster.runFor(1000);
+        node.restartAgent();
+        var restore = node.agent.restoreSnapshot(ANY_SNAPSHOT);
+        cluster.runFor(100);
+        assertThat(restore).isCompletedWithValue(Optional.empty());
+    }
+
+    @Test
+    void restoresTheNewestCertifiedSnapshotAloneAfterACrashDuringASave() {
+        cluster.completeEpoch(1);
+        cluster.completeEpoch(2);
+        node.saveState(3, 3);
+        cluster.runFor(20);
+        nodes.forEach(Node::killAgent);
+        cluster.isRegistryUp = false;
+        node.startAgent();
+        assertRestores(node, ANY_SNAPSHOT, 2, 500);
+    }
+
+    @Test
+    void emptyOperatorWaitsForAnAcceptableSnapshotAndKeepsIt() {
+        cluster.completeEpoch(1);
+        wipeNode();
+        var restore = node.agent.restoreSnapshot(new RestoreRequest(150, 0));
+        cluster.runFor(1000);
+        assertThat(restore).isNotDone();
+        cluster.completeEpoch(2);
+        assertThat(restore.getNow(Optional.empty()).orElseThrow().address()).isEqualTo(new LogAddress(1, 200, 1));
+        nodes.forEach(Node::killAgent);
+        node.startAgent();
+        assertRestores(node, ANY_SNAPSHOT, 2, 500);
+    }
+
+    @Test
+    void combinesPeersThatEachHaveADamagedChunk() {
+        cluster.completeEpoch(1);
+        wipeNode();
+        IntStream.range(1, 30).forEach(index -> damageChunk(nodes.get(1), 1, index));
+        IntStream.range(30, 60).forEach(index -> damageChunk(nodes.get(2), 1, index));
+        assertRestores(node, new RestoreRequest(100, 0), 1, 1000);
+    }
+
+    @Test
+    void repairsDamagedLocalChunksFromPeers() {
+        cluster.completeEpoch(1);
+        damageChunk(node, 1, 0);
+        damageChunk(node, 1, 40);
+        assertRestores(node, ANY_SNAPSHOT, 1, 500);
+        nodes.get(1).killAgent();
+        nodes.get(2).killAgent();
+        assertRestores(node, ANY_SNAPSHOT, 1, 500);
+    }
+
+    @Test
+    void fallsBackToAnOlderSnapshotWhenNoPeerCanRepair() {
+        cluster.completeEpoch(1);
+        cluster.completeEpoch(2);
+        nodes.forEach(member -> damageChunk(member, 2, 5));
+        assertRestores(node, ANY_SNAPSHOT, 1, 10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SnapshotFiles.MANIFEST, SnapshotFiles.CERTIFICATE, SnapshotFiles.CHUNKS})
+    void recoversFromATruncatedFile(String extension) {
+        cluster.completeEpoch(1);
+        try (VolumeFile file = node.volume.open(SnapshotFiles.getBaseName(1) + extension)) {
+            file.truncate(file.getSizeBytes() / 2);
+        }
+        node.restartAgent();
+        assertRestores(node, new RestoreRequest(100, 0), 1, 1000);
+    }
+
+    @Test
+    void resumesADownloadAfterARestart() {
+        cluster.completeEpoch(1);
+        wipeNode();
+        var interrupted = node.agent.restoreSnapshot(new RestoreRequest(100, 0));
+        runUntilLoaded(20);
+        assertThat(interrupted).isNotDone();
+        node.restartAgent();
+        // The peers can no longer supply the first chunks, so only a resumed download can finish.
+        damageChunk(nodes.get(1), 1, 10);
+        damageChunk(nodes.get(2), 1, 10);
+        assertRestores(node, new RestoreRequest(100, 0), 1, 1000);
+    }
+
+    @Test
+    void finishesADownloadAfterAPeerFreezes() {
+        cluster.completeEpoch(1);
+        wipeNode();
+        var restore = node.agent.restoreSnapshot(new RestoreRequest(100, 0));
+        runUntilLoaded(5);
+        nodes.get(1).isPaused = true;
+        cluster.runFor(6000);
+        assertThat(restore).isCompleted();
+        assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
+    }
+
+    @Test
+    void newClusterLoadsOnlyARegisteredCheckpointAndReproducesTheNextWithoutSigning() {
+        cluster.isRegistryUp = false;
+        cluster.completeEpoch(1);
+        List<Node> successors = cluster.startGeneration(2);
+        var restores = successors.stream()
+                .map(successor -> successor.agent.restoreSnapshot(ANY_SNAPSHOT))
+                .toList();
+        cluster.runFor(2000);
+        assertThat(restores).noneMatch(CompletableFuture::isDone);
+        cluster.isRegistryUp = true;
+        cluster.runFor(2000);
+        assertThat(restores).allMatch(CompletableFuture::isDone);
+        Node successor = successors.getFirst();
+        assertThat(successor.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
+        assertThat(successor.getStatus().reproducedEpoch()).isZero();
+        assertThat(successor.getStatus().prunableIndex()).isZero();
+
+        cluster.completeEpoch(2);
+        assertThat(successor.getStatus().reproducedEpoch()).isEqualTo(2);
+        assertThat(successor.getStatus().prunableIndex()).isEqualTo(200);
+        assertThat(successor.getStatus().signedEpoch()).isZero();
+    }
+
+    private void assertRestores(Node target, RestoreRequest request, long expectedEpoch, long durationMs) {
+        var restore = target.agent.restoreSnapshot(request);
+        cluster.runFor(durationMs);
+        assertThat(restore.getNow(Optional.empty())
+                        .map(restored -> restored.cluster().getEndedEpoch()))
+                .contains(expectedEpoch);
+        assertThat(target.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(expectedEpoch));
+    }
+
+    private void runUntilLoaded(int chunkCount) {
+        for (int elapsedMs = 0; node.restorer == null || node.restorer.chunkHashes.size() < chunkCount; elapsedMs++) {
+            assertThat(elapsedMs).isLessThan(1000);
+            cluster.runFor(1);
+        }
+    }
+
+    private void wipeNode() {
+        node.volume = new MemoryVolume(1L << 30);
+        node.restartAgent();
+    }
+
+    private static void damageChunk(Node target, long epoch, int chunkIndex) {
+        String baseName = SnapshotFiles.getBaseName(epoch);
+        SnapshotManifest manifest = new SnapshotFiles(target.volume, new BlockIo(4))
+                .readManifest(baseName)
+                .orElseThrow();
+        try (VolumeFile file = target.volume.open(baseName + SnapshotFiles.CHUNKS)) {
+            file.write(manifest.chunks().get(chunkIndex).fileOffset(), Volume.allocateBuffer(Volume.BLOCK_BYTES));
+        }
+    }
+}
