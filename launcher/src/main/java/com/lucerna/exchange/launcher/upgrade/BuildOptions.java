@@ -1,0 +1,63 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select the build, the rules and the size of a new cluster. */
+final class BuildOptions {
+    @Option(
+            names = "--distribution",
+            paramLabel = "PATH",
+            description = "The new release: an unpacked distribution or its lucerna.jar. Default: this one.")
+    private @Nullable Path distribution;
+
+    @Option(
+            names = "--rules-version",
+            paramLabel = "N",
+            description = "The rules from the handoff on. Default: the newest of the new release.")
+    private @Nullable Integer rulesVersion;
+
+    @Option(names = "--operator-count", paramLabel = "N", description = "3 to 5. Default: that of the active cluster.")
+    private @Nullable Integer operatorCount;
+
+    JavaLauncher createLauncher() {
+        return distribution == null ? JavaLauncher.forThisBuild() : JavaLauncher.forDistribution(distribution);
+    }
+
+    int getOperatorCount(LocalCluster cluster) {
+        return operatorCount != null
+                ? operatorCount
+                : cluster.getDeployment()
+                        .loadCluster(new Upgrade(cluster).findActiveGeneration())
+                        .operators()
+                        .size();
+    }
+
+    int getRulesVersion() throws InterruptedException {
+        if (rulesVersion != null) {
+            return rulesVersion;
+        }
+        if (distribution == null) {
+            return RulesVersion.CURRENT;
+        }
+        try {
+            Process process = new ProcessBuilder(
+                            createLauncher().createCommandLine(List.of("upgrade", "rules-version")))
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+            process.waitFor();
+            return Integer.parseInt(output);
+        } catch (IOException | NumberFormatException e) {
+            throw new UserInputException("distribution=" + distribution + " does not report its rules version", e);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.ClusterRecord;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** The administrator's steps of an upgrade. Each blocks until it is done, and throws {@link UserInputException} if refused. */
+public final class Upgrade {
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final LocalCluster cluster;
+    private final Deployment deployment;
+    private final Registry registry;
+
+    public Upgrade(LocalCluster cluster) {
+        this.cluster = cluster;
+        this.deployment = cluster.getDeployment();
+        this.registry = HttpRegistry.createClient(deployment);
+    }
+
+    /** Returns the generation that takes orders, as its operators report it. */
+    public int findActiveGeneration() {
+        return readReports(cluster.listOperators()).stream()
+                .filter(OperatorReport::isActiveCluster)
+                .mapToInt(OperatorReport::generation)
+                .max()
+                .orElseThrow(() -> new UserInputException("no operator of the active cluster answers"));
+    }
+
+    /** Returns the newest generation that is not retired and takes over from another. */
+    public int findCandidateGeneration() {
+        int generation = cluster.listGenerations().getLast();
+        if (deployment.loadCluster(generation).sourceGeneration() == 0) {
+            throw new UserInputException("there is no new cluster; run 'lucerna upgrade start' first");
+        }
+        return generation;
+    }
+
+    /** Writes the configuration, keys and empty logs of a cluster that will take over from the active one. */
+    public ClusterConfig createCandidate(List<String> hosts, int rulesVersion) {
+        int activeGeneration = findActiveGeneration();
+        int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
+        if (Math.abs(rulesVersion - activeRulesVersion) > 1) {
+            throw new UserInputException(
+                    "rulesVersion=" + rulesVersion + " is more than one step from the active rulesVersion="
+                            + activeRulesVersion + "; upgrade one release at a time");
+        }
+        return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion);
+    }
+
+    /** Creates a cluster on this machine under this release's rules, starts it, and returns its generation. */
+    public int startCandidate(int operatorCount, JavaLauncher launcher) {
+        return startCandidate(operatorCount, launcher, RulesVersion.CURRENT);
+    }
+
+    /** Creates a cluster on this machine, starts it, and returns its generation without waiting for it. */
+    public int startCandidate(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+        int generation = createCandidate(Collections.nCopies(operatorCount, DeploymentPlan.LOOPBACK), rulesVersion)
+                .generation();
+        cluster.startGeneration(generation, launcher);
+        return generation;
+    }
+
+    public UpgradeStatus getStatus(int generation) {
+        ClusterConfig candidate = deployment.loadCluster(generation);
+        if (candidate.sourceGeneration() == 0) {
+            throw new UserInputException("generation=" + generation + " is the first cluster, not an upgrade");
+        }
+        return UpgradeStatus.fromReports(
+                candidate,
+                readReports(Node.listOperators(deployment, candidate.sourceGeneration())),
+                readReports(Node.listOperators(deployment, generation)));
+    }
+
+    /**
+     * Announces that {@code generation} takes over at the start of {@code handoffEpoch}, and returns the announcement's
+     * id. The cluster need not be ready yet: if it is not ready by then, the old cluster aborts without a pause.
+     */
+    public long announce(int generation, long handoffEpoch) {
+        ClusterConfig candidate = deployment.loadCluster(generation);
+        long lastId = readHistory().records().stream()
+                .mapToLong(record -> record.announcement().id())
+                .max()
+                .orElse(0);
+        var announcement = new Announcement(
+                deployment.exchange().exchangeId(),
+                lastId + 1,
+                DeploymentIdentities.describeCluster(candidate),
+                candidate.rulesVersion(),
+                handoffEpoch);
+        SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
+        try {
+            registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key));
+        } catch (RegistryException e) {
+            throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
+        }
+        return announcement.id();
+    }
+
+    /** Returns the announcement that the registry has neither confirmed by a checkpoint nor voided. */
+    public Optional<Announcement> findPendingAnnouncement() {
+        return readHistory().findPending().map(ClusterRecord::announcement);
+    }
+
+    /** Returns the registry's record of an announcement. */
+    public ClusterRecord.State getAnnouncementState(long announcementId) {
+        return readHistory().findAnnouncement(announcementId).orElseThrow().state();
+    }
+
+    /** Asks the old cluster to abort the pending handoff, and waits until the registry holds its ABORT certificate. */
+    public void abort() {
+        Announcement pending =
+                findPendingAnnouncement().orElseThrow(() -> new UserInputException("no handoff is announced"));
+        int generation = pending.cluster().generation();
+        ClusterConfig blue =
+                deployment.loadCluster(deployment.loadCluster(generation).sourceGeneration());
+        try (var _ = new AbortSender(deployment, blue, pending.id())) {
+            Waits.waitUntil("generation=" + blue.generation() + " has aborted the handoff", ABORT_TIMEOUT, () -> {
+                if (getStatus(generation).isHandedOff()) {
+                    throw new UserInputException(
+                            "generation=" + generation + " has already taken over; to go back, upgrade again");
+                }
+                return getAnnouncementState(pending.id()) == ClusterRecord.State.ABORTED;
+            });
+        }
+    }
+
+    /** Stops a cluster on this machine for good: an old one that is no longer needed, or one that never took over. */
+    public void retire(int generation) {
+        ClusterHistory history = readHistory();
+        int confirmedGeneration = history.getConfirmedCluster().generation();
+        int pendingGeneration = history.findPending()
+                .map(record -> record.announcement().cluster().generation())
+                .orElse(0);
+        if (generation == pendingGeneration) {
+            throw new UserInputException(
+                    "generation=" + generation + " is announced or active; abort the handoff first");
+        }
+        if (generation == confirmedGeneration
+                && readReports(Node.listOperators(deployment, generation)).stream()
+                        .noneMatch(report -> report.handoff().canShutDown())) {
+            throw new UserInputException(
+                    "generation=" + generation + " is active, or its successor or the registry still needs it");
+        }
+        cluster.retireGeneration(generation);
+    }
+
+    /** Restarts the gateways on this machine under another build, one at a time. Each drains its clients first. */
+    public void restartGateways(JavaLauncher launcher) {
+        for (Node gateway : Node.listGateways(deployment)) {
+            cluster.stopNodes(List.of(gateway));
+            cluster.setLauncher(gateway, launcher);
+            cluster.startNode(gateway);
+            cluster.waitUntilReady(List.of(gateway));
+        }
+    }
+
+    private ClusterHistory readHistory() {
+        try {
+            return registry.getClusters();
+        } catch (RegistryException e) {
+            throw new UserInputException("cannot read the registry: " + e.getMessage(), e);
+        }
+    }
+
+    private List<OperatorReport> readReports(List<Node> operators) {
+        return cluster.getStatusClient().readStatuses(operators).values().stream()
+                .map(status -> OperatorReport.fromJson(status.toString()))
+                .toList();
+    }
+}

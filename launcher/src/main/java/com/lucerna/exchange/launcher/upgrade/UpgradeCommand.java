@@ -1,0 +1,140 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.LocalCluster;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code lucerna upgrade}. */
+@Command(
+        name = "upgrade",
+        description = "Move the exchange to a new cluster, release or rules version without downtime.")
+public final class UpgradeCommand implements Subcommand {
+    private static final String GENERATION_HELP = "The new cluster. Default: the newest.";
+
+    private static LocalCluster attachCluster(DeploymentOption option) {
+        return new LocalCluster(option.loadDeployment(), true);
+    }
+
+    @Command(name = "run", description = "Do a whole upgrade on this machine: operators first, then gateways.")
+    void runUpgrade(
+            @Mixin DeploymentOption deployment,
+            @Mixin BuildOptions build,
+            @Option(names = "--timeout-s", paramLabel = "SECONDS", defaultValue = "7200") long timeoutS)
+            throws InterruptedException {
+        LocalCluster cluster = attachCluster(deployment);
+        int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
+                .upgradeOperators(build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
+        if (cluster.getDeployment().exchange().gateways().size() > 1) {
+            new Upgrade(cluster).restartGateways(build.createLauncher());
+            System.out.println("Restarted the gateways.");
+        } else {
+            System.out.println("The only gateway keeps its release, because restarting it would interrupt clients.");
+        }
+        System.out.println("Generation " + generation + " is active.");
+    }
+
+    @Command(
+            name = "start",
+            description = "Create a new cluster that follows the active one, and start it if it is local.")
+    void startCandidate(
+            @Mixin DeploymentOption deployment,
+            @Mixin BuildOptions build,
+            @Option(
+                            names = "--hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            description = "Only write the files for operators on these hosts.")
+                    @Nullable
+                    List<String> hosts)
+            throws InterruptedException {
+        LocalCluster cluster = attachCluster(deployment);
+        var upgrade = new Upgrade(cluster);
+        if (hosts == null) {
+            int generation = upgrade.startCandidate(
+                    build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
+            System.out.println("Started generation " + generation + ". Follow it with 'lucerna upgrade status'.");
+        } else {
+            int generation =
+                    upgrade.createCandidate(hosts, build.getRulesVersion()).generation();
+            System.out.println("Created generation " + generation + ". Copy its files to the hosts, and on each run"
+                    + " 'lucerna operator --generation " + generation + " --id N'.");
+        }
+    }
+
+    @Command(name = "status", description = "Show the stage, the lag and the replay rate of the new cluster.")
+    void printStatus(
+            @Mixin DeploymentOption deployment,
+            @Option(names = "--generation", paramLabel = "G", description = GENERATION_HELP) @Nullable
+                    Integer generation,
+            @Option(names = "--json", description = "Print every field as JSON.") boolean isJson) {
+        var upgrade = new Upgrade(attachCluster(deployment));
+        UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findCandidateGeneration() : generation);
+        System.out.println(isJson ? JsonMapper.shared().writeValueAsString(status) : status.describe());
+    }
+
+    @Command(name = "announce", description = "Schedule the handoff to the new cluster.")
+    void announceHandoff(
+            @Mixin DeploymentOption deployment,
+            @Option(names = "--generation", paramLabel = "G", description = GENERATION_HELP) @Nullable
+                    Integer generation,
+            @Option(
+                            names = "--epoch",
+                            paramLabel = "H",
+                            description = "The new cluster's first epoch. Default: the next.")
+                    @Nullable
+                    Long epoch,
+            @Option(
+                            names = "--force",
+                            description = "Announce before it is ready. If it is late, the handoff is aborted.")
+                    boolean isForced) {
+        var upgrade = new Upgrade(attachCluster(deployment));
+        UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findCandidateGeneration() : generation);
+        if (!status.isReadyForAnnouncement() && !isForced) {
+            throw new UserInputException("the new cluster is not ready for an announcement: " + status.describe());
+        }
+        long handoffEpoch = epoch == null ? status.epoch() + 1 : epoch;
+        if (status.epoch() == 0 || handoffEpoch <= status.epoch()) {
+            throw new UserInputException("epoch=" + handoffEpoch + " has begun, or the old cluster has no leader");
+        }
+        long announcementId = upgrade.announce(status.newGeneration(), handoffEpoch);
+        System.out.println("Announcement " + announcementId + ": generation " + status.newGeneration()
+                + " takes over when epoch " + (handoffEpoch - 1) + " ends.");
+    }
+
+    @Command(name = "abort", description = "Ask the old cluster to cancel the announced handoff.")
+    void abortHandoff(@Mixin DeploymentOption deployment) {
+        new Upgrade(attachCluster(deployment)).abort();
+        System.out.println("Aborted. The old cluster stays active, and the new one keeps following it.");
+    }
+
+    @Command(name = "retire", description = "Stop a cluster that is no longer needed. Its files stay.")
+    void retireCluster(
+            @Mixin DeploymentOption deployment,
+            @Option(
+                            names = "--generation",
+                            paramLabel = "G",
+                            description = "Default: the one that the newest took over from.")
+                    @Nullable
+                    Integer generation) {
+        var upgrade = new Upgrade(attachCluster(deployment));
+        int retired = generation == null
+                ? upgrade.getStatus(upgrade.findCandidateGeneration()).oldGeneration()
+                : generation;
+        upgrade.retire(retired);
+        System.out.println("Retired generation " + retired + ". Stop its operators on other hosts, if it has any.");
+    }
+
+    @Command(name = "rules-version", description = "Print the newest rules version of this release.")
+    void printRulesVersion() {
+        System.out.println(RulesVersion.CURRENT);
+    }
+}

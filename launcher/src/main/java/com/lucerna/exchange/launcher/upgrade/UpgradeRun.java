@@ -1,0 +1,89 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.settlement.ClusterRecord;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A whole upgrade of the operators on one machine: start, wait until ready, announce, hand off, retire. */
+public final class UpgradeRun {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MAX_ANNOUNCEMENT_COUNT = 3;
+
+    private final LocalCluster cluster;
+    private final Upgrade upgrade;
+    private final Duration timeout;
+    private final Consumer<String> progress;
+    private final long startNs = System.nanoTime();
+    private UpgradeStatus.@Nullable Stage reportedStage;
+    private long reportedNs;
+
+    /** Creates a run that writes lines to {@code progress}, and fails if it takes longer than {@code timeout}. */
+    public UpgradeRun(LocalCluster cluster, Duration timeout, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.upgrade = new Upgrade(cluster);
+        this.timeout = timeout;
+        this.progress = progress;
+    }
+
+    /** Upgrades to the build of {@code launcher}, and returns the new generation. On a failure both clusters keep running. */
+    public int upgradeOperators(int operatorCount, JavaLauncher launcher, int rulesVersion) {
+        int generation = upgrade.startCandidate(operatorCount, launcher, rulesVersion);
+        for (int announcementCount = 1; !attemptHandoff(generation); announcementCount++) {
+            if (announcementCount == MAX_ANNOUNCEMENT_COUNT) {
+                throw new UserInputException("the old cluster aborted " + announcementCount + " handoffs: "
+                        + upgrade.getStatus(generation).describe());
+            }
+        }
+        int oldGeneration = waitForStatus(generation, status -> status.stage() == UpgradeStatus.Stage.COMPLETE)
+                .oldGeneration();
+        upgrade.retire(oldGeneration);
+        progress.accept("Retired generation " + oldGeneration + ".");
+        return generation;
+    }
+
+    private boolean attemptHandoff(int generation) {
+        UpgradeStatus ready = waitForStatus(
+                generation,
+                status -> status.isReadyForAnnouncement()
+                        && status.epoch() > 0
+                        && upgrade.findPendingAnnouncement().isEmpty());
+        long announcementId = upgrade.announce(generation, ready.epoch() + 1);
+        return waitForStatus(
+                        generation,
+                        status -> status.isHandedOff()
+                                || upgrade.getAnnouncementState(announcementId) == ClusterRecord.State.ABORTED)
+                .isHandedOff();
+    }
+
+    private UpgradeStatus waitForStatus(int generation, Predicate<UpgradeStatus> condition) {
+        while (true) {
+            UpgradeStatus status = upgrade.getStatus(generation);
+            reportStatus(status);
+            if (condition.test(status)) {
+                return status;
+            }
+            Node.listOperators(cluster.getDeployment(), generation).forEach(cluster::checkRunning);
+            if (status.stage() == UpgradeStatus.Stage.DIVERGED || System.nanoTime() - startNs > timeout.toNanos()) {
+                throw new UserInputException("the upgrade stopped at " + status.describe());
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private void reportStatus(UpgradeStatus status) {
+        if (status.stage() != reportedStage || System.nanoTime() - reportedNs > REPORT_INTERVAL_NS) {
+            reportedStage = status.stage();
+            reportedNs = System.nanoTime();
+            progress.accept(status.describe());
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The progress of the upgrade to one cluster.
+ *
+ * @param epoch the epoch in progress on the old cluster; 0 if none of its operators answers
+ * @param handoffEpoch the first epoch of the new cluster, once announced; otherwise 0
+ * @param lagMs how far the new cluster's leader is behind, in log time; -1 if unknown
+ * @param catchUpEstimateS the time until that lag is gone at the present rates; -1 if unknown or never
+ * @param detail the reason for an abort or a divergence, or an empty string
+ */
+public record UpgradeStatus(
+        int oldGeneration,
+        int newGeneration,
+        Stage stage,
+        long epoch,
+        long handoffEpoch,
+        long lagMs,
+        long replayedPerSecond,
+        long livePerSecond,
+        long catchUpEstimateS,
+        String detail) {
+    /** The lag up to which the new cluster counts as caught up; the old one applies a stricter limit at the handoff. */
+    private static final long MAX_LAG_MS = 1000;
+
+    /** The stages of an upgrade. */
+    public enum Stage {
+        /** The new cluster has no leader with a state: it is down, or loads a checkpoint. */
+        LOADING,
+        CATCHING_UP,
+        /** It has caught up, and must now reproduce the digest of one epoch. */
+        AWAITING_DIGEST,
+        /** It computes other results than the old cluster. */
+        DIVERGED,
+        READY,
+        ANNOUNCED,
+        /** The last announcement was aborted. The new cluster is ready for another. */
+        ABORTED,
+        /** The new cluster trades. The old one is still needed. */
+        HANDED_OFF,
+        /** The old cluster can be retired. */
+        COMPLETE
+    }
+
+    /** Derives the status from the reports of the operators that answered. */
+    static UpgradeStatus fromReports(ClusterConfig candidate, List<OperatorReport> blue, List<OperatorReport> green) {
+        Optional<OperatorReport> blueLeader = selectLeader(blue);
+        Optional<OperatorReport> greenLeader = selectLeader(green);
+        Optional<OperatorReport.Handoff> handoff = blueLeader
+                .or(() -> greenLeader)
+                .map(OperatorReport::handoff)
+                .filter(announced -> announced.generation() == candidate.generation());
+        long lagMs = greenLeader.map(report -> report.handoff().importLagMs()).orElse(-1L);
+        long replayRate = getRate(greenLeader);
+        long liveRate = getRate(blueLeader);
+        String divergence = green.stream()
+                .filter(report -> report.execution().divergenceCount() > 0)
+                .flatMap(report -> report.alarms().stream())
+                .findFirst()
+                .orElse("");
+        HandoffPhase phase = handoff.map(OperatorReport.Handoff::phase).orElse(HandoffPhase.NONE);
+        Stage stage = getStage(phase, blue, green, greenLeader, !divergence.isEmpty());
+        return new UpgradeStatus(
+                candidate.sourceGeneration(),
+                candidate.generation(),
+                stage,
+                blueLeader.map(OperatorReport::epoch).orElse(0L),
+                handoff.map(OperatorReport.Handoff::handoffEpoch).orElse(0L),
+                lagMs,
+                replayRate,
+                liveRate,
+                estimateCatchUpS(lagMs, replayRate, liveRate),
+                phase == HandoffPhase.ABORTED && divergence.isEmpty()
+                        ? handoff.orElseThrow().abortReason()
+                        : divergence);
+    }
+
+    private static Stage getStage(
+            HandoffPhase phase,
+            List<OperatorReport> blue,
+            List<OperatorReport> green,
+            Optional<OperatorReport> greenLeader,
+            boolean hasDiverged) {
+        if (phase == HandoffPhase.COMMITTED || green.stream().anyMatch(OperatorReport::isActiveCluster)) {
+            boolean isComplete =
+                    blue.stream().anyMatch(report -> report.handoff().canShutDown())
+                            || green.stream()
+                                    .anyMatch(report -> report.isActiveCluster()
+                                            && report.snapshots().registeredEpoch()
+                                                    >= report.handoff().handoffEpoch());
+            return isComplete ? Stage.COMPLETE : Stage.HANDED_OFF;
+        }
+        if (phase.isPending()) {
+            return Stage.ANNOUNCED;
+        }
+        OperatorReport.Handoff progress =
+                greenLeader.map(OperatorReport::handoff).orElse(null);
+        if (hasDiverged && (progress == null || !progress.hasReproducedDigest())) {
+            return Stage.DIVERGED;
+        }
+        if (progress == null || progress.importLagMs() < 0) {
+            return Stage.LOADING;
+        }
+        if (progress.importLagMs() > MAX_LAG_MS) {
+            return Stage.CATCHING_UP;
+        }
+        if (!progress.hasReproducedDigest()) {
+            return Stage.AWAITING_DIGEST;
+        }
+        return phase == HandoffPhase.ABORTED ? Stage.ABORTED : Stage.READY;
+    }
+
+    private static Optional<OperatorReport> selectLeader(List<OperatorReport> reports) {
+        return reports.stream()
+                .filter(report -> report.hasRecovered() && report.log().leaderId() == report.operatorId())
+                .max(Comparator.comparingLong(OperatorReport::term));
+    }
+
+    private static long getRate(Optional<OperatorReport> report) {
+        return report.map(leader -> leader.execution().requestsPerSecond()).orElse(0L);
+    }
+
+    private static long estimateCatchUpS(long lagMs, long replayRate, long liveRate) {
+        if (lagMs >= 0 && lagMs <= MAX_LAG_MS) {
+            return 0;
+        }
+        return lagMs < 0 || replayRate <= liveRate
+                ? -1
+                : Math.ceilDiv(lagMs * liveRate, (replayRate - liveRate) * 1000);
+    }
+
+    public boolean isReadyForAnnouncement() {
+        return stage == Stage.READY || stage == Stage.ABORTED;
+    }
+
+    public boolean isHandedOff() {
+        return stage == Stage.HANDED_OFF || stage == Stage.COMPLETE;
+    }
+
+    /** Returns one line for a terminal. */
+    public String describe() {
+        String progress = switch (stage) {
+            case CATCHING_UP ->
+                " lagMs=%d replayedPerSecond=%d livePerSecond=%d catchUpEstimateS=%s"
+                        .formatted(
+                                lagMs,
+                                replayedPerSecond,
+                                livePerSecond,
+                                catchUpEstimateS < 0 ? "unknown" : catchUpEstimateS);
+            case AWAITING_DIGEST -> " (ready soon after the present epoch ends)";
+            case ANNOUNCED, HANDED_OFF, COMPLETE -> " handoffEpoch=" + handoffEpoch;
+            case LOADING, DIVERGED, READY, ABORTED -> "";
+        };
+        return "generation %d -> %d: %s epoch=%d%s %s"
+                .formatted(oldGeneration, newGeneration, stage, epoch, progress, detail)
+                .strip();
+    }
+}

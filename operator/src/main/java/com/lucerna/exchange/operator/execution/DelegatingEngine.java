@@ -1,0 +1,99 @@
+package com.lucerna.exchange.operator.execution;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EpochSchedule;
+import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.OutputBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Forwards every call to another engine: the base of the faulty engines of test tools. */
+public abstract class DelegatingEngine implements Engine {
+    protected final Engine delegate;
+
+    protected DelegatingEngine(Engine delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
+        delegate.execute(position, timeMs, inputs, offset, length, output);
+    }
+
+    @Override
+    public int query(
+            int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset) {
+        return delegate.query(accountId, query, offset, length, reply, replyOffset);
+    }
+
+    @Override
+    public int getRulesVersion() {
+        return delegate.getRulesVersion();
+    }
+
+    @Override
+    public void setRulesVersion(int rulesVersion) {
+        delegate.setRulesVersion(rulesVersion);
+    }
+
+    @Override
+    public boolean hasPendingWork() {
+        return delegate.hasPendingWork();
+    }
+
+    @Override
+    public long getNextDeadlineMs() {
+        return delegate.getNextDeadlineMs();
+    }
+
+    @Override
+    public long getTimeMs() {
+        return delegate.getTimeMs();
+    }
+
+    @Override
+    public long getDepositCursor() {
+        return delegate.getDepositCursor();
+    }
+
+    @Override
+    public EpochSchedule getEpochSchedule() {
+        return delegate.getEpochSchedule();
+    }
+
+    @Override
+    public Genesis getGenesis() {
+        return delegate.getGenesis();
+    }
+
+    @Override
+    public long getStateBytes() {
+        return delegate.getStateBytes();
+    }
+
+    @Override
+    public long getRestingOrderCount() {
+        return delegate.getRestingOrderCount();
+    }
+
+    @Override
+    public FrozenState freeze() {
+        return delegate.freeze();
+    }
+
+    @Override
+    public boolean isFrozen() {
+        return delegate.isFrozen();
+    }
+
+    @Override
+    public int maintainMemory() {
+        return delegate.maintainMemory();
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}
