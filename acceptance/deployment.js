@@ -26,7 +26,9 @@ export const createTemporaryDirectory = () => mkdtempSync(join(tmpdir(), "lucern
 export const removeDirectory = (directory) => rmSync(directory, { recursive: true, force: true, maxRetries: 20 });
 
 export class Deployment {
-  directory = createTemporaryDirectory();
+  constructor(directory) {
+    this.directory = directory;
+  }
 
   async run(...args) {
     return (await runProgram(LUCERNA, args.map(String), { env: { ...process.env, LUCERNA_DIR: this.directory } }))

@@ -73,13 +73,20 @@ const getTone = (state) => ({ LEADER: "good", UNREACHABLE: "bad", NOT_READY: "ba
 function renderCluster(cluster) {
   const servers = Object.entries(cluster.servers);
   const operators = servers.filter(([, server]) => server.kind === "OPERATOR");
+  const newestTimeMs = Math.max(...operators.map(([, { status }]) => status?.execution.timeMs ?? 0));
   getElement("exchange").textContent = cluster.exchangeId;
   renderLoad(cluster.samples);
   renderTable(
     "operators",
     ["Operator", "Role", "Epoch", "Verified position", "Lag, ms"],
     operators.map(([name, { state, status }]) => ({
-      cells: [name, state, status?.epoch, formatCount(status?.verifiedPosition), formatCount(status?.lagMs)],
+      cells: [
+        name,
+        state,
+        status?.epoch,
+        formatCount(status?.verifiedPosition),
+        status && formatCount(newestTimeMs - status.execution.timeMs),
+      ],
       tone: getTone(state),
     })),
   );
@@ -119,22 +126,22 @@ function renderUpgrades(records, statuses) {
   generations.delete(1);
   renderTable(
     "upgrades",
-    ["Cluster", "Handoff epoch", "Registry", "Handoff", "Replayed a second", "Lag, ms"],
+    ["Cluster", "Handoff epoch", "Registry", "Handoff", "Requests a second", "Lag, ms"],
     [...generations]
       .sort((first, second) => second - first)
       .map((generation) => {
         const record = records.findLast((candidate) => candidate.announcement.cluster.generation === generation);
         const status = statuses
           .filter((candidate) => candidate.generation === generation)
-          .sort((first, second) => first.lagMs - second.lagMs)[0];
+          .sort((first, second) => second.execution.position - first.execution.position)[0];
         return {
           cells: [
             generation,
             record?.announcement.handoffEpoch,
             record?.state ?? "NOT ANNOUNCED",
-            status?.handoffPhase,
-            formatCount(status?.commandsPerSecond),
-            formatCount(status?.lagMs),
+            status?.handoff.phase,
+            formatCount(status?.execution.requestsPerSecond),
+            status?.handoff.importLagMs >= 0 ? formatCount(status.handoff.importLagMs) : "",
           ],
         };
       }),
@@ -182,7 +189,11 @@ async function pollForever(getPath, render) {
 pollForever(
   () => "api/cluster",
   (cluster) => {
-    getElement("problem").textContent = cluster.leader ? (cluster.registryError ?? "") : "No operator leads.";
+    getElement("problem").textContent = [
+      cluster.leader ? "" : "No operator leads.",
+      cluster.registryError ?? "",
+      ...new Set(Object.values(cluster.servers).flatMap(({ status }) => status?.alarms ?? [])),
+    ].join(" ");
     renderCluster(cluster);
   },
 );

@@ -1,0 +1,206 @@
+// Unmodified CCXT against a real cluster, with every URL pointed at a loopback gateway. ccxt.test.js runs it.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import ccxt from "ccxt";
+import { Deployment, waitUntil } from "./deployment.js";
+
+const SYMBOL = "BTC/USDT:USDT";
+const deployment = new Deployment(process.env.LUCERNA_DIR);
+const clients = [];
+let maker, makerElsewhere, taker, makerAccount;
+
+function createClient(account, gatewayIndex) {
+  const host = `127.0.0.1:${deployment.listWebPorts()[gatewayIndex]}`;
+  const client = new ccxt.pro.binanceusdm({
+    apiKey: account.web_key,
+    secret: account.secret,
+    enableRateLimit: false,
+    options: { fetchCurrencies: false },
+  });
+  client.urls.api = JSON.parse(JSON.stringify(client.urls.api).replace(/(https|wss):\/\/[^/"]+/g, `$1://${host}`));
+  clients.push(client);
+  return client;
+}
+
+const hasCode = (code) => (error) => error.message.includes(`"code":${code}`);
+const listOpenPrices = async (client) => (await client.fetchOpenOrders(SYMBOL)).map((order) => order.price).sort();
+
+/** Retries a refused or unknown order under one client order id, as a trading program would. */
+async function placeWithRetries(client, side, amount, price, clientOrderId) {
+  return waitUntil(`order ${clientOrderId} is acknowledged`, () =>
+    client.createOrder(SYMBOL, "limit", side, amount, price, { clientOrderId }).catch((error) => {
+      if (!hasCode(-1007)(error) && !hasCode(-1008)(error)) throw error;
+    }),
+  );
+}
+
+before(async () => {
+  await deployment.run("cluster", "up");
+  await deployment.run("admin", "set-market", "BTCUSDT", "index_timeout_ms=0", "max_basis_ppm=0");
+  const oracle = await deployment.createAccount("read,oracle");
+  await deployment.run("price", "BTCUSDT", 100, "--key", oracle.key);
+  makerAccount = await deployment.createAccount("read,trade");
+  const takerAccount = await deployment.createAccount("read,trade");
+  for (const { account } of [makerAccount, takerAccount]) {
+    await deployment.run("wallet", "--account", account, "--fund", 10_000);
+    await deployment.run("deposit", "--account", account, "--amount", 10_000);
+  }
+  [maker, makerElsewhere, taker] = [
+    createClient(makerAccount, 0),
+    createClient(makerAccount, 1),
+    createClient(takerAccount, 1),
+  ];
+  await waitUntil("the deposits are credited", async () => (await taker.fetchBalance()).USDT.total === 10_000);
+});
+
+after(() => Promise.all(clients.map((client) => client.close())));
+
+test("loads markets, tickers and funding", async () => {
+  const market = (await maker.loadMarkets())[SYMBOL];
+  assert.deepEqual(
+    [market.swap, market.active, market.precision.price, market.precision.amount],
+    [true, true, 0.01, 0.001],
+  );
+  assert.equal((await maker.fetchFundingRate(SYMBOL)).markPrice, 100);
+  assert.equal((await maker.fetchTicker(SYMBOL)).baseVolume, 0);
+  assert.ok(Math.abs((await maker.fetchTime()) - Date.now()) < 60_000);
+});
+
+test("places, amends, batches and cancels, and another gateway shows each step (P4)", async () => {
+  const order = await maker.createOrder(SYMBOL, "limit", "buy", 1, 97, { postOnly: true });
+  assert.deepEqual([order.status, order.postOnly, order.amount], ["open", true, 1]);
+  assert.deepEqual(await listOpenPrices(makerElsewhere), [97]);
+  assert.deepEqual((await makerElsewhere.fetchOrderBook(SYMBOL)).bids, [[97, 1]]);
+
+  assert.equal((await maker.editOrder(order.id, SYMBOL, "limit", "buy", 2, 96.5)).price, 96.5);
+  assert.equal((await makerElsewhere.fetchOrder(order.id, SYMBOL)).amount, 2);
+
+  const batch = await maker.createOrders(
+    [95, 94].map((price) => ({ symbol: SYMBOL, type: "limit", side: "buy", amount: 1, price })),
+  );
+  assert.deepEqual(await listOpenPrices(makerElsewhere), [94, 95, 96.5]);
+  assert.deepEqual(
+    (
+      await maker.cancelOrders(
+        batch.map(({ id }) => id),
+        SYMBOL,
+      )
+    ).map(({ status }) => status),
+    ["canceled", "canceled"],
+  );
+  assert.equal((await maker.cancelOrder(order.id, SYMBOL)).status, "canceled");
+  assert.deepEqual(await listOpenPrices(makerElsewhere), []);
+  await assert.rejects(maker.cancelOrder(order.id, SYMBOL), ccxt.OrderNotFound);
+});
+
+test("executes a retried order once, and shows its fill at once", async () => {
+  await maker.createOrder(SYMBOL, "limit", "sell", 20, 100);
+  const first = await taker.createOrder(SYMBOL, "market", "buy", 5, undefined, { clientOrderId: "once" });
+  const [fill, ...otherFills] = await makerElsewhere.fetchMyTrades(SYMBOL);
+  const retry = await taker.createOrder(SYMBOL, "market", "buy", 5, undefined, { clientOrderId: "once" });
+
+  assert.deepEqual([first.status, first.average, retry.id, retry.filled], ["closed", 100, first.id, 5]);
+  assert.deepEqual(
+    [fill.amount, fill.side, fill.takerOrMaker, fill.fee.cost, otherFills],
+    [5, "sell", "maker", 0.05, []],
+  );
+  const [position] = await taker.fetchPositions([SYMBOL]);
+  assert.deepEqual([position.side, position.contracts, position.entryPrice], ["long", 5, 100]);
+  assert.equal((await taker.fetchBalance()).USDT.total, 9_999.75);
+  assert.equal((await taker.fetchTicker(SYMBOL)).baseVolume, 5);
+  await assert.rejects(
+    taker.createOrder(SYMBOL, "market", "buy", 6, undefined, { clientOrderId: "once" }),
+    hasCode(-4116),
+  );
+  await maker.cancelAllOrders(SYMBOL);
+  assert.deepEqual(await listOpenPrices(maker), []);
+});
+
+test("enters orders over WebSocket", async () => {
+  const order = await maker.createOrderWs(SYMBOL, "limit", "buy", 1, 96);
+  assert.equal((await maker.editOrderWs(order.id, SYMBOL, "limit", "buy", 1, 95)).price, 95);
+  assert.equal((await maker.cancelOrderWs(order.id, SYMBOL)).status, "canceled");
+});
+
+test("cancels by the dead-man switch", async () => {
+  await maker.createOrder(SYMBOL, "limit", "buy", 1, 96);
+  await maker.fapiPrivatePostCountdownCancelAll({ symbol: "BTCUSDT", countdownTime: 200 });
+  await waitUntil("the order is cancelled", async () => (await listOpenPrices(maker)).length === 0, 60_000);
+});
+
+test("names each mistake and changes nothing", async () => {
+  const order = { symbol: "BTCUSDT", side: "BUY", type: "LIMIT", quantity: "1", price: "99" };
+  await assert.rejects(
+    createClient({ ...makerAccount, secret: "wrong" }, 0).fapiPrivatePostOrder(order),
+    hasCode(-1022),
+  );
+  await assert.rejects(
+    createClient({ ...makerAccount, web_key: makerAccount.key + "-00" }, 0).fapiPrivatePostListenKey(),
+    hasCode(-2015),
+  );
+  await assert.rejects(maker.fapiPrivatePostOrder({ ...order, timestamp: Date.now() - 60_000 }), hasCode(-1021));
+  await assert.rejects(maker.fapiPrivatePostOrder({ ...order, price: "99.001" }), /not a multiple of 0.01/);
+  await assert.rejects(maker.fapiPrivatePostOrder({ ...order, price: "1e999999999" }), hasCode(-1130));
+  await assert.rejects(maker.fapiPrivatePostOrder({ ...order, stopPrice: "98" }), hasCode(-1104));
+  await assert.rejects(maker.fapiPrivatePostOrder({ ...order, symbol: "NONE" }), hasCode(-1121));
+  await assert.rejects(taker.fapiPrivatePostOrder({ ...order, quantity: "1000", price: "105" }), hasCode(-2019));
+  const tradeOnly = await deployment.run("admin", "issue-key", makerAccount.account, "--scopes", "trade");
+  const [, web_key, secret] = tradeOnly.match(/web_key=(\S+) secret=(\S+)/);
+  await assert.rejects(
+    createClient({ web_key, secret }, 0).fapiPrivateGetUserTrades({ symbol: "BTCUSDT" }),
+    hasCode(-2015),
+  );
+  assert.deepEqual(await listOpenPrices(maker), []);
+});
+
+test("keeps watching the book, trades and orders through a leader kill and an upgrade", async () => {
+  const failures = [];
+  let isWatching = true;
+  const watchForever = async (watch) => {
+    while (isWatching) await watch().catch((error) => isWatching && failures.push(error));
+  };
+  const book = await maker.watchOrderBook(SYMBOL);
+  [() => maker.watchOrderBook(SYMBOL), () => maker.watchTrades(SYMBOL), () => maker.watchOrders(SYMBOL)].forEach(
+    watchForever,
+  );
+  await waitUntil("the user stream is open", async () => {
+    await maker.cancelOrder((await maker.createOrder(SYMBOL, "limit", "buy", 1, 96)).id, SYMBOL);
+    return maker.orders?.length > 0;
+  });
+
+  let tradeCount = 0;
+  const tradeOnce = async () => {
+    const id = `trade-${++tradeCount}`;
+    const ask = await placeWithRetries(maker, "sell", 0.001, 100, id);
+    await placeWithRetries(taker, "buy", 0.001, 100, id);
+    await waitUntil(
+      "the streams show the trade",
+      () => maker.orders.some((order) => order.id === ask.id && order.status === "closed"),
+      60_000,
+    );
+  };
+  const tradeDuring = async (operation) => {
+    let isDone = false;
+    const finished = operation.finally(() => (isDone = true));
+    finished.catch(() => {});
+    while (!isDone) await tradeOnce();
+    await finished;
+    await tradeOnce();
+  };
+  await tradeDuring(
+    (async () => {
+      const status = JSON.parse(await deployment.run("cluster", "status", "--json"));
+      process.kill(status.servers[status.leader].pid, "SIGKILL");
+      await waitUntil("the leader is restarted", () => deployment.run("cluster", "up").catch(() => false));
+    })(),
+  );
+  await tradeDuring(deployment.run("upgrade", "run"));
+
+  assert.match(JSON.parse(await deployment.run("cluster", "status", "--json")).leader, /^operator-2-/);
+  await maker.createOrder(SYMBOL, "limit", "buy", 3, 98);
+  await waitUntil("the book shows the bid", () => `${book.bids}|${book.asks}` === "98,3|", 60_000);
+  isWatching = false;
+  assert.deepEqual(failures, []);
+  assert.equal(maker.trades[SYMBOL].length, Math.min(tradeCount, 1_000));
+  assert.equal((await taker.fetchPositions([SYMBOL]))[0].contracts, (5_000 + tradeCount) / 1_000);
+});
