@@ -1,0 +1,144 @@
+package com.lucerna.exchange.loadgen.worker;
+
+import com.lucerna.exchange.loadgen.worker.Progress.Stage;
+import java.util.function.LongSupplier;
+
+/** Runs one worker's share of a workload on several load threads and one thread of observers. */
+public final class Worker {
+    /** Subscriptions start this long before time 0, when every worker must have finished its preload. */
+    public static final double LEAD_SECONDS = 3;
+
+    private static final double DRAIN_TIMEOUT_SECONDS = 30;
+    private static final double STALL_TIMEOUT_SECONDS = 90;
+
+    private final RunContext context;
+    private final int workerIndex;
+    private final List<ClientThread> threads = new ArrayList<>();
+    private final List<LoadGroup> groups = new ArrayList<>();
+    private final AtomicLong preloadedCount = new AtomicLong();
+    private final RegistryTransfers transfers;
+    private final Observers observers;
+    private volatile Stage stage = Stage.WAITING_FOR_SETUP;
+
+    /** Starts the threads, which connect nothing yet. */
+    public Worker(RunContext context, int workerIndex, int threadCount, boolean isSpinning) {
+        this.context = context;
+        this.workerIndex = workerIndex;
+        RunPlan plan = context.plan();
+        transfers = new RegistryTransfers(context, HttpRegistry.createClient(context.deployment()));
+        var services = new WorkerServices(new BestPrices(plan), new FeedLatencyProbe(), transfers, preloadedCount);
+        int[] clientIndexes = plan.listWorkerClients(workerIndex);
+        for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
+            threads.add(new ClientThread("load-" + threadIndex, context, isSpinning));
+            groups.add(new LoadGroup(threads.getLast(), services, plan.selectClients(clientIndexes, threadIndex, threadCount)));
+        }
+        threads.add(new ClientThread("observers", context, /* isSpinning= */ false));
+        observers = new Observers(threads.getLast(), services, workerIndex);
+    }
+
+    /** Thread-safe. */
+    public Progress getProgress() {
+        return new Progress(stage, preloadedCount.get(), groups.stream().map(LoadGroup::getLastSecond).flatMap(Optional::stream).toList());
+    }
+
+    /**
+     * Runs the workload, and returns the records of all threads. The context then holds the evidence.
+     *
+     * @param startTimeSupplier called after the preload; returns time 0 in Unix milliseconds
+     */
+    public LoadRecorder runWorkload(LongSupplier startTimeSupplier) {
+        try {
+            preloadState();
+            stage = Stage.READY;
+            context.clock().setStartTimeMs(startTimeSupplier.getAsLong());
+            offerLoad();
+            auditState();
+        } finally {
+            transfers.close();
+            threads.forEach(ClientThread::close);
+        }
+        var total = new LoadRecorder(context.getWorkload());
+        for (ClientThread thread : threads) {
+            total.addRecorder(thread.getRecorder());
+            thread.getHistory().addEvidence(context.evidence());
+        }
+        return total;
+    }
+
+    private void preloadState() {
+        waitFor(threads.getLast().submitTask(observers::waitForSetup), Double.POSITIVE_INFINITY);
+        stage = Stage.OPENING_POSITIONS;
+        runOnGroups(LoadGroup::openPositions);
+        stage = Stage.PRELOADING;
+        runOnGroups(LoadGroup::preloadBook);
+        // The preload's garbage would otherwise be collected during the run.
+        System.gc();
+    }
+
+    private void offerLoad() {
+        RunClock clock = context.clock();
+        if (clock.getRunSeconds() > 1 - LEAD_SECONDS) {
+            throw new UserInputException("The preload ended at runSeconds=" + (float) clock.getRunSeconds()
+                    + " but must end " + LEAD_SECONDS + " s before the start time; pass a later --start-time");
+        }
+        waitUntil(-LEAD_SECONDS);
+        CompletableFuture<Boolean> observersStarted = threads.getLast().submitTask(observers::startObserving);
+        runOnGroups(LoadGroup::startLoad);
+        transfers.startClaiming();
+        waitFor(observersStarted, STALL_TIMEOUT_SECONDS);
+        stage = Stage.RUNNING;
+        waitUntil(context.getWorkload().getDurationSeconds());
+        stage = Stage.DRAINING;
+        runOnGroups(group -> group.drainRequests(DRAIN_TIMEOUT_SECONDS));
+    }
+
+    private void auditState() {
+        stage = Stage.AUDITING;
+        ClientThread observerThread = threads.getLast();
+        try {
+            long lastDepositNumber = transfers.finishTransfers();
+            waitFor(observerThread.submitTask(() -> observers.finishObserving(lastDepositNumber)), STALL_TIMEOUT_SECONDS);
+            runOnGroups(LoadGroup::auditAccounts);
+            waitFor(observerThread.submitTask(observers::recordFinalState), STALL_TIMEOUT_SECONDS);
+        } catch (StallException e) {
+            context.getViolations().report(Promise.P8, "The final reads failed: " + e.getMessage());
+            context.evidence().addOmission("the final reads failed");
+        }
+    }
+
+    private void runOnGroups(Function<LoadGroup, CompletableFuture<Boolean>> task) {
+        waitFor(
+                Futures.joinAll(IntStream.range(0, groups.size()).mapToObj(index -> threads.get(index).submitTask(() -> task.apply(groups.get(index))))),
+                STALL_TIMEOUT_SECONDS);
+    }
+
+    private void waitUntil(double runSeconds) {
+        long delayNs = (long) ((runSeconds - context.clock().getRunSeconds()) * 1e9);
+        waitFor(new CompletableFuture<Boolean>().completeOnTimeout(true, delayNs, TimeUnit.NANOSECONDS), Double.POSITIVE_INFINITY);
+    }
+
+    /** Waits for a task. Throws if a thread fails, or if the exchange answers nothing for {@code stallSeconds}. */
+    private void waitFor(CompletableFuture<?> task, double stallSeconds) {
+        CompletableFuture<?> outcome = CompletableFuture.anyOf(Stream.concat(
+                        Stream.of(task, transfers.getFailure()), threads.stream().map(ClientThread::getFailure))
+                .toArray(CompletableFuture<?>[]::new));
+        long lastReplyCount = -1;
+        int silentSeconds = 0;
+        while (!ExchangeClient.awaitResult(outcome.thenApply(_ -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS))) {
+            long replyCount = threads.stream().mapToLong(ClientThread::getReplyCount).sum();
+            silentSeconds = replyCount == lastReplyCount ? silentSeconds + 1 : 0;
+            lastReplyCount = replyCount;
+            if (silentSeconds >= stallSeconds) {
+                throw new StallException("the exchange answered nothing for " + silentSeconds + " s in stage=" + stage + " of workerIndex=" + workerIndex);
+            }
+        }
+    }
+
+    private static final class StallException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        StallException(String message) {
+            super(message);
+        }
+    }
+}
