@@ -8,11 +8,11 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import org.agrona.DirectBuffer;
 
 /** Counts the client requests in log entries, for the rates that an operator reports. */
-final class RequestCounter {
+public final class RequestCounter {
     private RequestCounter() {}
 
     /** The leader has checked the entry's message list, but not the command lists inside it. */
-    static int countRequests(LogEntry entry) {
+    public static int countRequests(LogEntry entry) {
         if (entry.getKind() != EntryKind.BATCH) {
             return 0;
         }
