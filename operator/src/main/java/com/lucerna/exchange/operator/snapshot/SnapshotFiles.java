@@ -86,7 +86,7 @@ public final class SnapshotFiles {
                 writer -> writer.writeString(LEAVES_TAG).writeList(leaves, WithdrawalLeaf::writeTo));
     }
 
-    void writeAtomically(String name, byte[] content) {
+    public void writeAtomically(String name, byte[] content) {
         try (VolumeFile file = volume.create(TEMPORARY_NAME)) {
             io.writeBytes(file, 0, content, content.length);
             file.truncate(content.length);

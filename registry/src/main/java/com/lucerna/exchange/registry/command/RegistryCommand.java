@@ -10,6 +10,7 @@ import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.RegistryServer;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -23,10 +24,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Runs the registry until the process is stopped. Every answer is already synced, so it needs no shutdown step. */
 @Command(name = "registry", description = "Runs the settlement registry in the foreground.")
@@ -36,13 +39,37 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
+    @Option(
+            names = "--backup-to",
+            paramLabel = "FILE",
+            description = "Instead of serving, copies the database, which may be in use, to a new file.")
+    private @Nullable Path backupFile;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Logging.enableServerLogs();
         Deployment deployment = deploymentOption.loadDeployment();
+        Path databaseFile =
+                deployment.getDataDirectory(Deployment.REGISTRY_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME);
+        try {
+            if (backupFile == null) {
+                serveRegistry(deployment, databaseFile);
+            } else if (Files.exists(databaseFile) && !Files.exists(backupFile)) {
+                SqliteRegistry.copyDatabase(databaseFile, backupFile);
+            } else {
+                throw new UserInputException(databaseFile + " must exist, and --backup-to=" + backupFile + " must not");
+            }
+        } catch (RegistryException e) {
+            throw new UserInputException(String.valueOf(e.getMessage()), e);
+        }
+        return 0;
+    }
+
+    private static void serveRegistry(Deployment deployment, Path databaseFile)
+            throws IOException, InterruptedException {
+        Logging.enableServerLogs();
         ExchangeConfig.RegistryConfig config = deployment.exchange().registry();
         var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
-        try (SqliteRegistry registry = openRegistry(deployment);
+        try (SqliteRegistry registry = openRegistry(deployment, databaseFile);
                 var server = new RegistryServer(registry, config.resolveAddress(), createServerContext(deployment));
                 var telemetry = new TelemetryServer(
                         statusAddress,
@@ -52,13 +79,11 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
             Thread.currentThread().join();
         }
-        return 0;
     }
 
     /** A new database after the first would reuse deposit numbers and pay withdrawals again, so it is refused. */
-    private static SqliteRegistry openRegistry(Deployment deployment) throws IOException {
-        Path directory = Files.createDirectories(deployment.getDataDirectory(Deployment.REGISTRY_NAME));
-        Path databaseFile = directory.resolve(SqliteRegistry.DATABASE_FILE_NAME);
+    private static SqliteRegistry openRegistry(Deployment deployment, Path databaseFile) throws IOException {
+        Files.createDirectories(deployment.getDataDirectory(Deployment.REGISTRY_NAME));
         Path markerFile = deployment.getKeyDirectory(Deployment.REGISTRY_NAME).resolve("database-created");
         if (Files.exists(markerFile) && (!Files.exists(databaseFile) || Files.size(databaseFile) == 0)) {
             throw new UserInputException(

@@ -1,0 +1,69 @@
+package com.lucerna.exchange.operator.replay;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.storage.LogSettings;
+import com.lucerna.exchange.storage.OfflineLogReader;
+import com.lucerna.exchange.storage.SegmentedLog;
+import com.lucerna.exchange.telemetry.Metrics;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.Agent;
+
+/** Writes a history as the data of an operator with an intact disk, verifying every chunk and entry on the way. */
+final class HistoryCopier {
+    private static final int MAX_IDLE_CYCLES = 1000;
+
+    private HistoryCopier() {}
+
+    /** The log is marked intact last, so an operator on an interrupted copy does not vote. */
+    static void copyHistory(RecordedHistory history, DataLocation target, LogSettings settings) {
+        history.findStartSnapshot().ifPresent(snapshot -> snapshot.copySnapshot(target.snapshotDirectory()));
+        history.getCertificates().forEach(target.openSnapshotFiles()::writeCertificate);
+        OfflineLogReader source = history.getLog();
+        try (SegmentedLog log = SegmentedLog.open(
+                new DirectVolume(target.logDirectory()), settings, new Metrics(), () -> {}, () -> {}, () -> {})) {
+            List<Agent> agents = List.of(log.getBackgroundAgent(), log.getWriterAgent());
+            LogAddress start = history.getStartAddress();
+            log.reset(start.index(), start.term());
+            for (long index = start.index() + 1; index <= source.getLastIndex() && source.tryRead(index); index++) {
+                runUntil(
+                        agents,
+                        () -> log.tryAppend(
+                                source.getTerm(),
+                                source.getType(),
+                                source.getBuffer(),
+                                source.getOffset(),
+                                source.getLength()));
+            }
+            log.saveTermAndVote(log.getTerm(log.getLastIndex()), RaftNode.NO_NODE);
+            runUntil(agents, () -> log.getDurableIndex() == log.getLastIndex() && log.isTermAndVoteDurable());
+            log.markIntact();
+            runAgents(agents);
+        }
+    }
+
+    private static void runUntil(List<Agent> agents, BooleanSupplier condition) {
+        for (int idleCount = 0; !condition.getAsBoolean(); ) {
+            idleCount = runAgents(agents) > 0 ? 0 : idleCount + 1;
+            if (idleCount > MAX_IDLE_CYCLES) {
+                throw new UserInputException(
+                        "the copy of the log does not fit in its volume or in the log's max_bytes");
+            }
+        }
+    }
+
+    private static int runAgents(List<Agent> agents) {
+        int workCount = 0;
+        for (Agent agent : agents) {
+            try {
+                workCount += agent.doWork();
+            } catch (Exception e) {
+                throw new UserInputException("cannot write the copy of the log: " + e.getMessage(), e);
+            }
+        }
+        return workCount;
+    }
+}

@@ -1,0 +1,131 @@
+package com.lucerna.exchange.operator.replay;
+
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.snapshot.SnapshotFiles;
+import com.lucerna.exchange.operator.state.ClusterChunk;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.storage.OfflineLogReader;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A starting state and the log that continues it. */
+final class RecordedHistory implements AutoCloseable {
+    private final Deployment deployment;
+    private final DataLocation location;
+    private final ClusterConfig cluster;
+    private final OfflineLogReader log;
+    private final NavigableMap<Long, CheckpointCertificate> certificates = new TreeMap<>();
+    /** Null for the genesis state. */
+    private final @Nullable StoredSnapshot startSnapshot;
+
+    /** Starts after {@code startEpoch} (0 is the genesis) or, if that is null, as early as the log allows. */
+    RecordedHistory(Deployment deployment, DataLocation location, @Nullable Long startEpoch) {
+        this.deployment = deployment;
+        this.location = location;
+        cluster = deployment.loadCluster(location.generation());
+        SnapshotFiles files = location.openSnapshotFiles();
+        for (long epoch : files.listEpochs(SnapshotFiles.CERTIFICATE)) {
+            files.readCertificate(epoch)
+                    .filter(this::verifyCertificate)
+                    .ifPresent(certificate -> certificates.put(epoch, certificate));
+        }
+        log = new OfflineLogReader(new DirectVolume(location.logDirectory()));
+        try {
+            boolean isFromGenesis = cluster.sourceGeneration() == 0
+                    && log.getBaseIndex() == 0
+                    && (startEpoch == null || startEpoch == 0);
+            startSnapshot = isFromGenesis ? null : chooseSnapshot(startEpoch);
+        } catch (RuntimeException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    String getExchangeId() {
+        return deployment.exchange().exchangeId();
+    }
+
+    OfflineLogReader getLog() {
+        return log;
+    }
+
+    Optional<StoredSnapshot> findStartSnapshot() {
+        return Optional.ofNullable(startSnapshot);
+    }
+
+    /** Returns the valid certificates that are stored beside the snapshots. */
+    Collection<CheckpointCertificate> getCertificates() {
+        return certificates.values();
+    }
+
+    Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
+        return Optional.ofNullable(certificates.get(epoch)).map(CheckpointCertificate::checkpoint);
+    }
+
+    /** Returns the log index and term just before the first entry to replay. */
+    LogAddress getStartAddress() {
+        return startSnapshot == null ? new LogAddress(cluster.generation(), 0, 0) : getOwnAddress(startSnapshot);
+    }
+
+    RestoredEpoch loadStartState() {
+        if (startSnapshot != null) {
+            return startSnapshot.loadState();
+        }
+        Genesis genesis =
+                new OperatorSpec(deployment.exchange(), cluster, null, 0, OperatorSettings.DEFAULT).createGenesis();
+        return new RestoredEpoch(
+                getStartAddress(),
+                ClusterChunk.createGenesis(cluster.generation(), cluster.rulesVersion()),
+                Engines.createEngine(genesis, OperatorNode.SIGNATURE_VERIFIER, cluster.rulesVersion()));
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+
+    private boolean verifyCertificate(CheckpointCertificate certificate) {
+        int generation = certificate.checkpoint().generation();
+        return certificate.checkpoint().exchangeId().equals(getExchangeId())
+                && Files.exists(deployment.getClusterFile(generation))
+                && certificate.isSignedBy(DeploymentIdentities.describeCluster(deployment.loadCluster(generation)));
+    }
+
+    private StoredSnapshot chooseSnapshot(@Nullable Long startEpoch) {
+        LogEntry firstEntry = new EntryCursor(log, log.getBaseIndex()).readNextEntry();
+        long minPosition = firstEntry == null ? 0 : firstEntry.getPosition() - 1;
+        return StoredSnapshot.listSnapshots(location.snapshotDirectory()).stream()
+                .filter(snapshot -> !snapshot.isEvidence() && (startEpoch == null || snapshot.getEpoch() == startEpoch))
+                .filter(snapshot -> findCertifiedCheckpoint(snapshot.getEpoch())
+                        .equals(Optional.of(snapshot.manifest().getCheckpoint())))
+                .filter(snapshot -> getOwnAddress(snapshot).index() >= log.getBaseIndex()
+                        && snapshot.manifest().getCheckpoint().inputPosition() >= minPosition)
+                .findFirst()
+                .orElseThrow(() -> new UserInputException(location.name() + " has no majority-signed snapshot"
+                        + (startEpoch == null ? "" : " of epoch=" + startEpoch)
+                        + " that its log continues: the log starts after index=" + log.getBaseIndex()));
+    }
+
+    /** A snapshot from the previous cluster precedes all of this cluster's log. */
+    private LogAddress getOwnAddress(StoredSnapshot snapshot) {
+        LogAddress address = snapshot.manifest().header().address();
+        return address.generation() == cluster.generation() ? address : new LogAddress(cluster.generation(), 0, 0);
+    }
+}

@@ -1,0 +1,141 @@
+package com.lucerna.exchange.operator.replay;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.storage.DirectVolume;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Makes one surviving history the history of every operator. Nothing else lets a cluster with lost disks vote again. */
+@Command(
+        name = "restore",
+        description =
+                "After the loss of a majority of disks, gives the stopped operators one surviving history. Without --accept-loss it only reports what may be lost.")
+public final class RestoreCommand extends OfflineCommand {
+    private static final int PROBE_TIMEOUT_MS = 1000;
+
+    @Parameters(paramLabel = "SOURCE", description = DataLocation.DESCRIPTION)
+    private String source = "";
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            split = ",",
+            description = "The operators on this host. Default: all. Every operator must get the same SOURCE.")
+    private List<Integer> operatorIds = new ArrayList<>();
+
+    @Option(names = "--accept-loss", description = "Replaces the operators' data.")
+    private boolean isLossAccepted;
+
+    @Override
+    int runCommand(Deployment deployment, PrintWriter out) {
+        DataLocation location = DataLocation.resolveSource(deployment, source);
+        ClusterConfig cluster = deployment.loadCluster(location.generation());
+        List<DataLocation> targets = (operatorIds.isEmpty()
+                        ? IntStream.range(0, cluster.operators().size()).boxed()
+                        : operatorIds.stream().distinct())
+                .map(id -> DataLocation.locateOperator(deployment, cluster.generation(), id))
+                .toList();
+        ClusterState state = verifyHistory(deployment, location, out);
+        out.println(source + " ends at position=" + state.getPosition() + " time="
+                + Instant.ofEpochMilli(state.getTimeMs()) + " epoch=" + state.getEpoch());
+        out.println(
+                "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
+                        + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.");
+        if (!isLossAccepted) {
+            out.println(
+                    "Nothing was changed. Compare every surviving source, and repeat the command for the latest with --accept-loss.");
+            return 0;
+        }
+        cluster.operators().forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
+        deployment.exchange().gateways().forEach(gateway -> checkStopped(gateway.host(), gateway.statusPort()));
+        installHistory(deployment, location, targets, out);
+        return 0;
+    }
+
+    /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
+    private static ClusterState verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
+        try (var history = new RecordedHistory(deployment, location, null);
+                HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            reportDamage(history, out);
+            Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
+                    .replayHistory(Long.MAX_VALUE, (_, _) -> {});
+            if (report.mismatch() != null) {
+                throw new UserInputException(report.mismatch());
+            }
+            long latestEpoch = registry.getStatus().latestEpoch();
+            if (report.state().getEpoch() <= latestEpoch) {
+                throw new UserInputException(location.name() + " ends in epoch="
+                        + report.state().getEpoch() + ", before the registered checkpoint of epoch=" + latestEpoch
+                        + "; withdrawals may have been paid against that checkpoint, so a later source is needed");
+            }
+            return report.state();
+        }
+    }
+
+    private static void installHistory(
+            Deployment deployment, DataLocation location, List<DataLocation> targets, PrintWriter out) {
+        String archiveName = "before-restore-" + Instant.now().toEpochMilli();
+        // A gateway's saved watermark would make it stop the cluster that no longer has what it released.
+        for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
+            archiveFiles(deployment.getDataDirectory(Deployment.getGatewayName(index)), archiveName);
+        }
+        for (DataLocation target : targets) {
+            archiveFiles(target.logDirectory(), archiveName);
+            archiveFiles(target.snapshotDirectory(), archiveName);
+        }
+        DataLocation archivedSource = targets.contains(location)
+                ? new DataLocation(
+                        location.name(),
+                        location.generation(),
+                        location.logDirectory().resolve(archiveName),
+                        location.snapshotDirectory().resolve(archiveName))
+                : location;
+        out.println("The previous files of each operator and gateway are in its subdirectories " + archiveName + ".");
+        try (var history = new RecordedHistory(deployment, archivedSource, null)) {
+            for (DataLocation target : targets) {
+                HistoryCopier.copyHistory(history, target, loadLogSettings(deployment));
+                out.println("restored " + target.name());
+            }
+        }
+    }
+
+    /** Uses a subdirectory, because {@code directory} may be a mount point. */
+    private static void archiveFiles(Path directory, String archiveName) {
+        var volume = new DirectVolume(directory);
+        Runnable releaseLock = volume.acquireLock();
+        try {
+            Files.createDirectory(directory.resolve(archiveName));
+            volume.listNames().forEach(name -> volume.rename(name, archiveName + "/" + name));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot archive directory=" + directory, e);
+        } finally {
+            releaseLock.run();
+        }
+    }
+
+    private static void checkStopped(String host, int statusPort) {
+        try (var socket = new Socket()) {
+            socket.connect(new InetSocketAddress(host, statusPort), PROBE_TIMEOUT_MS);
+        } catch (IOException _) {
+            return;
+        }
+        throw new UserInputException("a server is running at " + host + ":" + statusPort
+                + "; stop every operator of the cluster and every gateway first");
+    }
+}

@@ -1,0 +1,85 @@
+package com.lucerna.exchange.operator.replay;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.snapshot.BlockIo;
+import com.lucerna.exchange.operator.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.operator.snapshot.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.StateDecoder;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.storage.VolumeFile;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.agrona.ExpandableArrayBuffer;
+
+/** A snapshot's files, read offline. */
+record StoredSnapshot(Path directory, String baseName, SnapshotManifest manifest) {
+    /** Returns the snapshots with a valid manifest in {@code directory}, evidence included, the oldest first. */
+    static List<StoredSnapshot> listSnapshots(Path directory) {
+        var volume = new DirectVolume(directory);
+        return volume.listNames().stream()
+                .filter(name -> name.endsWith(SnapshotFiles.MANIFEST))
+                .flatMap(name -> findSnapshot(directory.resolve(name)).stream())
+                .sorted(Comparator.comparingLong(StoredSnapshot::getEpoch))
+                .toList();
+    }
+
+    /** Returns nothing if {@code manifestFile} fails its checksum. */
+    static Optional<StoredSnapshot> findSnapshot(Path manifestFile) {
+        Path directory = Objects.requireNonNull(manifestFile.toAbsolutePath().getParent());
+        String fileName = manifestFile.getFileName().toString();
+        String baseName = fileName.substring(0, fileName.length() - SnapshotFiles.MANIFEST.length());
+        return new SnapshotFiles(new DirectVolume(directory), DataLocation.createBlockIo())
+                .readManifest(baseName)
+                .map(manifest -> new StoredSnapshot(directory, baseName, manifest));
+    }
+
+    long getEpoch() {
+        return manifest.getEpoch();
+    }
+
+    /** Returns whether the operator rejected this snapshot and kept it for diagnosis. */
+    boolean isEvidence() {
+        return !baseName.equals(SnapshotFiles.getBaseName(getEpoch()));
+    }
+
+    /** Reads and verifies {@code chunks} of the manifest. The buffer is valid only during each call of the consumer. */
+    void readChunks(List<ChunkDescriptor> chunks, BiConsumer<ChunkDescriptor, ExpandableArrayBuffer> consumer) {
+        BlockIo io = DataLocation.createBlockIo();
+        var buffer = new ExpandableArrayBuffer();
+        try (VolumeFile file = new DirectVolume(directory).open(baseName + SnapshotFiles.CHUNKS)) {
+            for (ChunkDescriptor chunk : chunks) {
+                if (!io.readVerifiedChunk(file, chunk, buffer)) {
+                    throw new UserInputException(directory.resolve(baseName + SnapshotFiles.CHUNKS)
+                            + " is damaged at fileOffset=" + chunk.fileOffset());
+                }
+                consumer.accept(chunk, buffer);
+            }
+        }
+    }
+
+    RestoredEpoch loadState() {
+        try (var decoder = new StateDecoder(
+                manifest.header(),
+                rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion))) {
+            readChunks(manifest.chunks(), (chunk, buffer) -> decoder.addChunk(buffer, chunk.length()));
+            return decoder.finishRestore();
+        }
+    }
+
+    void copySnapshot(Path targetDirectory) {
+        var volume = new DirectVolume(targetDirectory);
+        var files = new SnapshotFiles(volume, DataLocation.createBlockIo());
+        try (VolumeFile file = volume.create(baseName + SnapshotFiles.CHUNKS)) {
+            readChunks(manifest.chunks(), (chunk, buffer) -> files.writeChunk(file, chunk, buffer));
+        }
+        files.writeManifest(baseName, manifest);
+    }
+}
