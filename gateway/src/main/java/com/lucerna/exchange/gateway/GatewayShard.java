@@ -42,7 +42,8 @@ import org.agrona.concurrent.NanoClock;
  */
 public final class GatewayShard implements Agent {
     private static final long TICK_INTERVAL_NS = MILLISECONDS.toNanos(1);
-    private static final long STALL_THRESHOLD_NS = MILLISECONDS.toNanos(200); private static final long FINAL_FLUSH_TIMEOUT_NS = SECONDS.toNanos(1);
+    private static final long STALL_THRESHOLD_NS = MILLISECONDS.toNanos(200);
+    private static final long FINAL_FLUSH_TIMEOUT_NS = SECONDS.toNanos(1);
 
     private final int shardId;
     private final GatewaySettings settings;
@@ -103,7 +104,11 @@ public final class GatewayShard implements Agent {
     @Override
     public int doWork() {
         long nowNs = systemClock.nanoTime();
-        if (nowNs - clock.nanoTime() > STALL_THRESHOLD_NS) { cluster.excludeOwnStall(nowNs - clock.nanoTime()); } clock.update(nowNs); int workCount = network.poll();
+        if (nowNs - clock.nanoTime() > STALL_THRESHOLD_NS) {
+            cluster.excludeOwnStall(nowNs - clock.nanoTime());
+        }
+        clock.update(nowNs);
+        int workCount = network.poll();
         workCount += sender.poll(nowNs);
         workCount += output.flush(nowNs);
         workCount += feeds.poll(nowNs);

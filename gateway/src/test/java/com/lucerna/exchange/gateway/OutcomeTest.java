@@ -92,15 +92,16 @@ class OutcomeTest {
     }
 
     @Test
-void doesNotMistakeItsOwnPauseForALostMajority() {
- fixture.pauseShard(2_000);
- client.link.deliver(TestMessages.encodeRequests(11, 10, ORDER));
- fixture.leader.sendStatus();
- assertThat(client.takeReceived()).isEmpty();
- assertThat(fixture.leader.takeReceived()).containsExactly("requests 11 after 10");
-}
+    void doesNotMistakeItsOwnPauseForALostMajority() {
+        fixture.pauseShard(2_000);
+        client.link.deliver(TestMessages.encodeRequests(11, 10, ORDER));
+        fixture.leader.sendStatus();
+        assertThat(client.takeReceived()).isEmpty();
+        assertThat(fixture.leader.takeReceived()).containsExactly("requests 11 after 10");
+    }
 
-@Test void neverRefusesAResendFromAnEarlierConnection() {
+    @Test
+    void neverRefusesAResendFromAnEarlierConnection() {
         fixture.leader.isFrozen = true;
         fixture.advance(900);
         client.sendRequests(9, ORDER, ORDER, ORDER);

@@ -151,9 +151,11 @@ final class ShardFixture {
         }
     }
 
-    void pauseShard(int durationMs) { nowMs += durationMs; }
+    void pauseShard(int durationMs) {
+        nowMs += durationMs;
+    }
 
- void runUntilIdle() {
+    void runUntilIdle() {
         while (shard.doWork() > 0) {
             Thread.onSpinWait();
         }

@@ -90,9 +90,11 @@ public final class ClusterLinks {
     }
 
     /** Stops a time in which this shard did not run from counting as the leader's silence. */
-public void excludeOwnStall(long stallNs) { lastLeaderContactNs += stallNs; }
+    public void excludeOwnStall(long stallNs) {
+        lastLeaderContactNs += stallNs;
+    }
 
-public int getGeneration() {
+    public int getGeneration() {
         return generation;
     }
 
