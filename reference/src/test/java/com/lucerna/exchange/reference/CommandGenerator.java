@@ -38,26 +38,32 @@ final class CommandGenerator {
     private final Draws draws;
     private final List<SimulatedMarket> markets = new ArrayList<>();
     private final long typicalNotional;
-    private final double volatility;
+    private final boolean isCalm;
+private final double volatility;
     private final double spread;
     private final double passiveOffset;
     private final double cashScale;
     private final double clientIdProbability;
     private final double reduceOnlyProbability;
 
-    CommandGenerator(Draws draws) {
+    /**
+     * With {@code isCalm}, prices move in small steps and margins are thin, so that accounts cross their limits while the
+     * production engine's cached margin bounds stay in use.
+     */
+    CommandGenerator(Draws draws, boolean isCalm) {
+this.isCalm = isCalm;
         this.draws = draws;
         typicalNotional = draws.pickOne(300L, 50_000L, 1_000_000_000L, 1_000_000_000L, 1L << 44, 1L << 49);
-        volatility = draws.pickOne(0.002, 0.01, 0.03);
-        spread = draws.pickOne(0.001, 0.003, 0.01, 0.03);
+        volatility = isCalm ? draws.pickOne(0.0005, 0.002) : draws.pickOne(0.002, 0.01, 0.03);
+        spread = isCalm ? 0.0005 : draws.pickOne(0.001, 0.003, 0.01, 0.03);
         passiveOffset = draws.pickOne(-0.3, 0.1, 0.5);
-        cashScale = draws.pickOne(0.3, 0.5, 1.0, 3.0);
+        cashScale = draws.pickOne(0.3, 0.5, 1.0, 3.0) * (isCalm ? 0.15 : 1);
         clientIdProbability = draws.pickOne(0.0, 0.2, 0.6);
         reduceOnlyProbability = draws.pickOne(0.05, 0.15, 0.4);
         int marketId = 0;
         for (int count = draws.pickOne(1, 1, 2, 3, 5); count > 0; count--) {
             marketId += draws.pickOne(1, 1, 51);
-            long priceTicks = Math.min(typicalNotional / 10, draws.pickOne(12L, 400L, 10_000L, 60_001L, 700_000_000L));
+            long priceTicks = Math.min(typicalNotional / 10, isCalm ? 60_001L : draws.pickOne(12L, 400L, 10_000L, 60_001L, 700_000_000L));
             long lots = Math.clamp(typicalNotional / priceTicks, 1, draws.pickOne(3, 20, 1000, 100_000_000));
             markets.add(
                     new SimulatedMarket(marketId, Math.max(1, typicalNotional / priceTicks / lots), priceTicks, lots));
@@ -91,8 +97,8 @@ final class CommandGenerator {
         parameters.maxOrderLots =
                 Math.min(parameters.maxPositionLots, market.typicalLots * draws.pickOne(4, 2000, 2000));
         parameters.maxOpenInterestLots = market.typicalLots * draws.pickOne(0, 0, 0, 0, 0, 8);
-        parameters.takerFeePpm = draws.pickOne(0, 333, 500, 10_000);
-        parameters.makerFeePpm = draws.pickOne(0, 101, -parameters.takerFeePpm, -parameters.takerFeePpm / 3, 10_000);
+        parameters.takerFeePpm = draws.pickOne(0, 333, 500, isCalm ? 17 : 10_000);
+        parameters.makerFeePpm = draws.pickOne(0, 101, -parameters.takerFeePpm, -parameters.takerFeePpm / 3, isCalm ? 3 : 10_000);
         parameters.priceBandPpm = draws.pickOne(20_000, 100_000, 100_000, 400_000, 1_000_000);
         parameters.liquidationSlippagePpm = draws.pickOne(0, 10_000, 50_000, 300_000, 1_000_000);
         parameters.liquidationPenaltyPpm = draws.pickOne(0, 5001, 15_000, 50_000);
@@ -103,12 +109,12 @@ final class CommandGenerator {
         parameters.maxBasisPpm = draws.pickOne(0, 5000, 50_000);
         parameters.minSourceCount = draws.pickOne(0, 1, 1, 1, 1, 1, 1, 2);
         parameters.tiers = new ArrayList<>(
-                List.of(new MarketParameters.Tier(0, draws.pickOne(1000, 20_000, 40_000, 100_000, 100_000, 333_333))));
+                List.of(new MarketParameters.Tier(0, isCalm ? draws.pickOne(4000, 10_000, 20_000) : draws.pickOne(1000, 20_000, 40_000, 100_000, 100_000, 333_333))));
         for (int count = draws.pickOne(0, 0, 1, 3, 7); count > 0; count--) {
             MarketParameters.Tier previous = parameters.tiers.getLast();
             parameters.tiers.add(new MarketParameters.Tier(
                     previous.minNotional() + draws.drawLong(1, 2 * typicalNotional),
-                    previous.initialMarginPpm() + draws.drawInt(0, 60_000)));
+                    previous.initialMarginPpm() + draws.drawInt(0, isCalm ? 3000 : 60_000)));
         }
         return parameters;
     }
@@ -168,7 +174,7 @@ final class CommandGenerator {
 
     /** Moves all prices by noise, or rarely by a shared gap. */
     void movePrices() {
-        double gap = draws.drawChance(0.2) ? draws.pickOne(0.5, 0.8, 0.85, 0.9, 0.95, 1.05, 1.11, 1.18, 1.25, 2.0) : 1;
+        double gap = !isCalm && draws.drawChance(0.2) ? draws.pickOne(0.5, 0.8, 0.85, 0.9, 0.95, 1.05, 1.11, 1.18, 1.25, 2.0) : 1;
         for (SimulatedMarket market : markets) {
             double factor = (draws.drawChance(0.8) ? gap : 1) * (1 + volatility * draws.drawGaussian());
             market.priceTicks = Math.clamp(Math.round(market.priceTicks * factor), 1, market.maxPriceTicks);

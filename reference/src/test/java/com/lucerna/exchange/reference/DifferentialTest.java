@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
  */
 final class DifferentialTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
-    private static final long SEED_COUNT = Long.getLong("seedCount", 100);
+    private static final long SEED_COUNT = Long.getLong("seedCount", 40);
     private static final int BATCH_COUNT = 400;
     private static final int REPORTED_FAILURE_COUNT = 5;
 

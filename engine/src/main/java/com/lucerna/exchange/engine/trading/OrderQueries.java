@@ -10,6 +10,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
@@ -56,7 +57,11 @@ final class OrderQueries {
     }
 
     MessageEncoderFlyweight listOrders(int accountId, OrdersQueryDecoder query) {
-        if (query.cursorLength() != 0 && query.cursorLength() != CURSOR_LENGTH) {
+        int cursorLength = query.cursorLength();
+        cursor.setMemory(0, CURSOR_LENGTH, (byte) 0);
+        query.getCursor(cursor, 0, CURSOR_LENGTH);
+        int cursorSide = cursor.getByte(CURSOR_SIDE_OFFSET) & 0xFF;
+        if (cursorLength != 0 && (cursorLength != CURSOR_LENGTH || cursorSide > Sides.SELL)) {
             return reply.writeError(ResultCode.MALFORMED);
         }
         if (!state.accounts.hasAccount(accountId)) {
@@ -66,10 +71,7 @@ final class OrderQueries {
         if (markets == null) {
             return reply.writeError(ResultCode.UNKNOWN_MARKET);
         }
-        cursor.setMemory(0, CURSOR_LENGTH, (byte) 0);
-        query.getCursor(cursor, 0, CURSOR_LENGTH);
-        int cursorListKey =
-                cursor.getChar(0, ByteOrder.LITTLE_ENDIAN) << Byte.SIZE | (cursor.getByte(CURSOR_SIDE_OFFSET) & 0xFF);
+        int cursorListKey = cursor.getChar(0, ByteOrder.LITTLE_ENDIAN) << Byte.SIZE | cursorSide;
         long cursorOrderId = cursor.getLong(CURSOR_ORDER_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
         int rowLimit = ReplyWriter.selectRowLimit(query.maxCount(), MAX_ROW_COUNT);
         rowCount = 0;

@@ -126,7 +126,7 @@ final class Administration {
     }
 
     private void revokeKey(int senderKeyId, int keyId) {
-        require(state.keys.containsKey(keyId), ResultCode.UNKNOWN_KEY);
+        require(state.keys.containsKey(keyId) && !state.revokedKeyIds.contains(keyId), ResultCode.UNKNOWN_KEY);
         require(keyId != senderKeyId, ResultCode.INVALID_PARAMETER);
         state.revokedKeyIds.add(keyId);
         state.markets.values().forEach(market -> market.sources.remove(keyId));
