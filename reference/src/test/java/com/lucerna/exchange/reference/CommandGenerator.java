@@ -39,7 +39,7 @@ final class CommandGenerator {
     private final List<SimulatedMarket> markets = new ArrayList<>();
     private final long typicalNotional;
     private final boolean isCalm;
-private final double volatility;
+    private final double volatility;
     private final double spread;
     private final double passiveOffset;
     private final double cashScale;
@@ -51,7 +51,7 @@ private final double volatility;
      * production engine's cached margin bounds stay in use.
      */
     CommandGenerator(Draws draws, boolean isCalm) {
-this.isCalm = isCalm;
+        this.isCalm = isCalm;
         this.draws = draws;
         typicalNotional = draws.pickOne(300L, 50_000L, 1_000_000_000L, 1_000_000_000L, 1L << 44, 1L << 49);
         volatility = isCalm ? draws.pickOne(0.0005, 0.002) : draws.pickOne(0.002, 0.01, 0.03);
@@ -63,7 +63,8 @@ this.isCalm = isCalm;
         int marketId = 0;
         for (int count = draws.pickOne(1, 1, 2, 3, 5); count > 0; count--) {
             marketId += draws.pickOne(1, 1, 51);
-            long priceTicks = Math.min(typicalNotional / 10, isCalm ? 60_001L : draws.pickOne(12L, 400L, 10_000L, 60_001L, 700_000_000L));
+            long priceTicks = Math.min(
+                    typicalNotional / 10, isCalm ? 60_001L : draws.pickOne(12L, 400L, 10_000L, 60_001L, 700_000_000L));
             long lots = Math.clamp(typicalNotional / priceTicks, 1, draws.pickOne(3, 20, 1000, 100_000_000));
             markets.add(
                     new SimulatedMarket(marketId, Math.max(1, typicalNotional / priceTicks / lots), priceTicks, lots));
@@ -98,7 +99,8 @@ this.isCalm = isCalm;
                 Math.min(parameters.maxPositionLots, market.typicalLots * draws.pickOne(4, 2000, 2000));
         parameters.maxOpenInterestLots = market.typicalLots * draws.pickOne(0, 0, 0, 0, 0, 8);
         parameters.takerFeePpm = draws.pickOne(0, 333, 500, isCalm ? 17 : 10_000);
-        parameters.makerFeePpm = draws.pickOne(0, 101, -parameters.takerFeePpm, -parameters.takerFeePpm / 3, isCalm ? 3 : 10_000);
+        parameters.makerFeePpm =
+                draws.pickOne(0, 101, -parameters.takerFeePpm, -parameters.takerFeePpm / 3, isCalm ? 3 : 10_000);
         parameters.priceBandPpm = draws.pickOne(20_000, 100_000, 100_000, 400_000, 1_000_000);
         parameters.liquidationSlippagePpm = draws.pickOne(0, 10_000, 50_000, 300_000, 1_000_000);
         parameters.liquidationPenaltyPpm = draws.pickOne(0, 5001, 15_000, 50_000);
@@ -108,8 +110,11 @@ this.isCalm = isCalm;
         parameters.impactNotional = typicalNotional * draws.pickOne(0, 1, 5);
         parameters.maxBasisPpm = draws.pickOne(0, 5000, 50_000);
         parameters.minSourceCount = draws.pickOne(0, 1, 1, 1, 1, 1, 1, 2);
-        parameters.tiers = new ArrayList<>(
-                List.of(new MarketParameters.Tier(0, isCalm ? draws.pickOne(4000, 10_000, 20_000) : draws.pickOne(1000, 20_000, 40_000, 100_000, 100_000, 333_333))));
+        parameters.tiers = new ArrayList<>(List.of(new MarketParameters.Tier(
+                0,
+                isCalm
+                        ? draws.pickOne(4000, 10_000, 20_000)
+                        : draws.pickOne(1000, 20_000, 40_000, 100_000, 100_000, 333_333))));
         for (int count = draws.pickOne(0, 0, 1, 3, 7); count > 0; count--) {
             MarketParameters.Tier previous = parameters.tiers.getLast();
             parameters.tiers.add(new MarketParameters.Tier(
@@ -174,7 +179,9 @@ this.isCalm = isCalm;
 
     /** Moves all prices by noise, or rarely by a shared gap. */
     void movePrices() {
-        double gap = !isCalm && draws.drawChance(0.2) ? draws.pickOne(0.5, 0.8, 0.85, 0.9, 0.95, 1.05, 1.11, 1.18, 1.25, 2.0) : 1;
+        double gap = !isCalm && draws.drawChance(0.2)
+                ? draws.pickOne(0.5, 0.8, 0.85, 0.9, 0.95, 1.05, 1.11, 1.18, 1.25, 2.0)
+                : 1;
         for (SimulatedMarket market : markets) {
             double factor = (draws.drawChance(0.8) ? gap : 1) * (1 + volatility * draws.drawGaussian());
             market.priceTicks = Math.clamp(Math.round(market.priceTicks * factor), 1, market.maxPriceTicks);

@@ -69,7 +69,7 @@ final class RandomHistory {
     private final List<EncodedMessage> sentInputs = new ArrayList<>();
     private final Map<Integer, List<EncodedMessage>> orderEvents = new HashMap<>();
     private final double bulkProbability;
-private final boolean isCalm;
+    private final boolean isCalm;
     private long position;
     private long timeMs = ExchangeDriver.START_TIME_MS;
     private long adminSequence;
@@ -80,7 +80,7 @@ private final boolean isCalm;
     RandomHistory(long seed, BatchExecutor executor, Set<Object> coverage) {
         this.draws = new Draws(seed);
         this.isCalm = draws.drawChance(0.35);
-this.generator = new CommandGenerator(draws, isCalm);
+        this.generator = new CommandGenerator(draws, isCalm);
         this.executor = executor;
         this.coverage = coverage;
         this.bulkProbability = draws.pickOne(0.0, 0.0, 0.0, 0.015);
@@ -200,7 +200,8 @@ this.generator = new CommandGenerator(draws, isCalm);
 
     private EncodedMessage drawInput() {
         // A calm history has few administration commands, because most of those invalidate the margin caches.
-int choice = isCalm && draws.drawChance(0.9) ? draws.pickOne(0, 199, 199, 199, 199, 199) : draws.drawInt(0, 199);
+        int choice =
+                isCalm && draws.drawChance(0.9) ? draws.pickOne(0, 199, 199, 199, 199, 199) : draws.drawInt(0, 199);
         Client client = choice < 24
                 ? draws.pickElement(oracles)
                 : choice < 32 ? administrator : draws.pickElement(draws.drawChance(0.93) ? traders : clients);
