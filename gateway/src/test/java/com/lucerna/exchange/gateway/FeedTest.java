@@ -42,6 +42,20 @@ class FeedTest {
     }
 
     @Test
+    void servesABurstOfResumesWithTwoReplays() {
+        publishThrough(3);
+        List<TestClient> clients = IntStream.range(0, 20)
+                .mapToObj(index -> fixture.logIn(index, 0))
+                .toList();
+        clients.getFirst().subscribe(FeedKind.MARKET, 3);
+        clients.stream().skip(1).forEach(client -> client.subscribe(FeedKind.MARKET, 2));
+        fixture.advance(5);
+        assertThat(clients.getFirst().takeReceived()).containsExactly("MARKET ACTIVE 3", "event 3");
+        assertThat(clients.getLast().takeReceived()).containsExactly("MARKET ACTIVE 2", "event 2", "event 3");
+        assertThat(fixture.getFeedOperator().feedPort.replayCount).isEqualTo(2);
+    }
+
+    @Test
     void marksAGapWhenTheOperatorNoLongerHasTheEvents() {
         publishThrough(9);
         fixture.getFeedOperator().feedPort.oldestSequence = 5;

@@ -35,6 +35,7 @@ final class TestFeedPort {
     long lastSequence;
     long oldestSequence = 1;
     int depthQueryCount;
+    int replayCount;
 
     /** The next sequence number that each link's subscription needs, or 0 without one. */
     private final Map<MemoryLink, Long> nextSequences = new LinkedHashMap<>();
@@ -79,6 +80,7 @@ final class TestFeedPort {
             case StreamSubscribeDecoder.TEMPLATE_ID -> {
                 long fromSequence =
                         wrapDecoder(new StreamSubscribeDecoder(), frame, 0).fromSequence();
+                replayCount += fromSequence == 0 ? 0 : 1;
                 boolean hasGap = fromSequence != 0 && fromSequence < oldestSequence;
                 long next = fromSequence == 0 || hasGap ? lastSequence + 1 : Math.min(fromSequence, lastSequence + 1);
                 nextSequences.put(link, next);

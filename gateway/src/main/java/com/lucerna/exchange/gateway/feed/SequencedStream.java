@@ -59,6 +59,9 @@ final class SequencedStream {
         long nextSequence;
         boolean isAnnounced;
 
+        /** Whether it needs a replay that has not been requested yet. */
+        boolean awaitsRequest;
+
         Subscriber(FeedSink sink, long nextSequence) {
             super(sink);
             this.nextSequence = nextSequence;
@@ -94,6 +97,7 @@ final class SequencedStream {
     private final Upstream live;
     private final Upstream replay;
     private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+    private boolean isReplayDue;
 
     SequencedStream(StreamKind kind, int key, FeedChannel liveChannel, FeedChannel replayChannel, Runnable onUnused) {
         this.kind = kind;
@@ -117,6 +121,7 @@ final class SequencedStream {
             subscriber.announce(SubscriptionStatus.ACTIVE, fromSequence);
         } else {
             subscriber.source = replay;
+            subscriber.awaitsRequest = true;
             replay.subscriberCount++;
             replay.resumePosition = 0;
             requestReplay();
@@ -124,10 +129,16 @@ final class SequencedStream {
         return subscriber;
     }
 
+    /** At most one request is in flight, so a burst of resumes costs the operator two replays and starves nobody. */
     private void requestReplay() {
+        isReplayDue = replay.pendingStartCount > 0;
+        if (isReplayDue) {
+            return;
+        }
         long minSequence = Long.MAX_VALUE;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
+            subscriber.awaitsRequest = false;
             if (subscriber.source.equals(replay) && subscriber.nextSequence != UNKNOWN) {
                 minSequence = Math.min(minSequence, subscriber.nextSequence);
             }
@@ -172,10 +183,13 @@ final class SequencedStream {
                 hasGap && nextSequence == UNKNOWN ? UNKNOWN : Math.max(upstream.nextSequence, nextSequence);
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
-            if (subscriber.source.equals(upstream)) {
+            if (subscriber.source.equals(upstream) && !subscriber.awaitsRequest) {
                 announceStart(subscriber, upstream.nextSequence, hasGap);
             }
             subscriber.leaveReplayIfCaughtUp();
+        }
+        if (isReplayDue && replay.subscriberCount > 0) {
+            requestReplay();
         }
     }
 
@@ -192,13 +206,13 @@ final class SequencedStream {
 
     void onEvent(FeedChannel channel, long sequence, DirectBuffer buffer, int offset, int length) {
         Upstream upstream = getUpstream(channel);
-        if (!upstream.isStarted || sequence < upstream.nextSequence) {
-            return;
+        boolean isInOrder = upstream.isStarted && sequence >= upstream.nextSequence;
+        if (isInOrder) {
+            upstream.nextSequence = sequence + 1;
         }
-        upstream.nextSequence = sequence + 1;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
-            if (subscriber.nextSequence < sequence && subscriber.source.equals(upstream)) {
+            if (subscriber.nextSequence < sequence && isInOrder && subscriber.source.equals(upstream)) {
                 if (subscriber.nextSequence != UNKNOWN) {
                     subscriber.announce(SubscriptionStatus.GAP, sequence);
                 }
