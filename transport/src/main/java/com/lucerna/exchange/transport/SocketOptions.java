@@ -2,6 +2,7 @@ package com.lucerna.exchange.transport;
 
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.nio.channels.NotYetConnectedException;
 import org.slf4j.LoggerFactory;
 
 /** The TCP settings of a connection. The constants are those of Linux, in {@code tcp(7)}. */
@@ -30,7 +31,7 @@ final class SocketOptions {
     static void shutDownInput(Socket socket) {
         try {
             socket.shutdown(/* read= */ true, /* write= */ false);
-        } catch (IOException e) {
+        } catch (IOException | NotYetConnectedException e) {
             LoggerFactory.getLogger(SocketOptions.class).trace("the connection is already closed", e);
         }
     }

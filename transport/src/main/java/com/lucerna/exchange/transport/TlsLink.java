@@ -2,7 +2,6 @@ package com.lucerna.exchange.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.ChannelException;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A connection of an {@link EpollNetwork}: its life cycle and its framing. */
+/**
+ * A connection of an {@link EpollNetwork}: its life cycle and its framing. Netty reports some socket errors as unchecked
+ * exceptions; like the checked ones they end only this link.
+ */
 final class TlsLink extends Selectable implements Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(TlsLink.class);
     private static final int FRAME_HEADER_BYTES = Integer.BYTES;
@@ -70,7 +72,7 @@ final class TlsLink extends Selectable implements Link {
             initializeSocket(socket);
             state = State.HANDSHAKING;
             setInterest(READABLE);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             beginClose(e.toString());
         }
     }
@@ -84,7 +86,7 @@ final class TlsLink extends Selectable implements Link {
             initializeSocket(Socket.newSocketStream());
             getSocket().connect(address);
             setInterest(WRITABLE);
-        } catch (IOException | ChannelException e) {
+        } catch (IOException | RuntimeException e) {
             beginClose("cannot connect to " + address + ": " + e.getMessage());
         }
     }
@@ -194,7 +196,7 @@ final class TlsLink extends Selectable implements Link {
                 state = State.HANDSHAKING;
                 startHandshakeStep();
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             beginClose("cannot connect: " + e.getMessage());
         }
     }
@@ -270,7 +272,7 @@ final class TlsLink extends Selectable implements Link {
             if (!requireNonNull(records).read(input, maxBytes)) {
                 endReason = "the peer closed the connection";
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             endReason = String.valueOf(e.getMessage());
         }
         try {
@@ -312,7 +314,7 @@ final class TlsLink extends Selectable implements Link {
         boolean isComplete = true;
         try {
             isComplete = requireNonNull(records).write(output);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             // The peer may have sent its reason before it closed, so the link ends only once its input is read.
             hasWriteFailed = true;
             SocketOptions.shutDownInput(getSocket());

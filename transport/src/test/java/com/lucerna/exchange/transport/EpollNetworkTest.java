@@ -100,6 +100,19 @@ class EpollNetworkTest {
     }
 
     @Test
+    void keepsWritingSafelyAfterThePeerResetTheConnection() {
+        Link link = openInternalLink();
+        send(server.links.getFirst(), new byte[] {7});
+        networks.getFirst().close();
+        for (int count = 0; count < 100; count++) {
+            send(link, new byte[100]);
+            link.flush();
+        }
+        pollUntil(() -> !client.closeReasons.isEmpty());
+        assertThat(client.frames).containsExactly(new byte[] {7});
+    }
+
+    @Test
     void closesOnlyTheLinkWithAnOversizedFrame() {
         listen(GATEWAY, LinkKind.CLIENT);
         Network network = createNetwork(AUTHORITY.createClientCredentials());
