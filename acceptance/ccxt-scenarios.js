@@ -1,6 +1,7 @@
 // Unmodified CCXT against a real cluster, with every URL pointed at a loopback gateway. ccxt.test.js runs it.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import ccxt from "ccxt";
 import { Deployment, waitUntil } from "./deployment.js";
 
@@ -29,7 +30,7 @@ const listOpenPrices = async (client) => (await client.fetchOpenOrders(SYMBOL)).
 async function placeWithRetries(client, side, amount, price, clientOrderId) {
   return waitUntil(`order ${clientOrderId} is acknowledged`, () =>
     client.createOrder(SYMBOL, "limit", side, amount, price, { clientOrderId }).catch((error) => {
-      if (!hasCode(-1007)(error) && !hasCode(-1008)(error)) throw error;
+      if (!(error instanceof ccxt.NetworkError) && !hasCode(-1008)(error)) throw error;
     }),
   );
 }
@@ -155,52 +156,60 @@ test("names each mistake and changes nothing", async () => {
 
 test("keeps watching the book, trades and orders through a leader kill and an upgrade", async () => {
   const failures = [];
+  const [closedOrderIds, tradeIds] = [new Set(), new Set()];
+  let book;
   let isWatching = true;
   const watchForever = async (watch) => {
-    while (isWatching) await watch().catch((error) => isWatching && failures.push(error));
+    while (isWatching) await watch().catch((error) => sleep(100, isWatching && failures.push(error)));
   };
-  const book = await maker.watchOrderBook(SYMBOL);
-  [() => maker.watchOrderBook(SYMBOL), () => maker.watchTrades(SYMBOL), () => maker.watchOrders(SYMBOL)].forEach(
-    watchForever,
+  watchForever(async () => (book = await maker.watchOrderBook(SYMBOL)));
+  watchForever(async () => (await maker.watchTrades(SYMBOL)).forEach(({ id }) => tradeIds.add(id)));
+  watchForever(async () =>
+    (await maker.watchOrders(SYMBOL)).forEach(({ id, status }) => status === "closed" && closedOrderIds.add(id)),
   );
-  await waitUntil("the user stream is open", async () => {
-    await maker.cancelOrder((await maker.createOrder(SYMBOL, "limit", "buy", 1, 96)).id, SYMBOL);
-    return maker.orders?.length > 0;
-  });
 
-  let tradeCount = 0;
+  const askIds = [];
   const tradeOnce = async () => {
-    const id = `trade-${++tradeCount}`;
-    const ask = await placeWithRetries(maker, "sell", 0.001, 100, id);
-    await placeWithRetries(taker, "buy", 0.001, 100, id);
-    await waitUntil(
-      "the streams show the trade",
-      () => maker.orders.some((order) => order.id === ask.id && order.status === "closed"),
-      60_000,
-    );
+    const clientOrderId = `trade-${askIds.length}`;
+    askIds.push((await placeWithRetries(maker, "sell", 0.001, 100, clientOrderId)).id);
+    await placeWithRetries(taker, "buy", 0.001, 100, clientOrderId);
+    await sleep(50);
   };
+  const tradeUntilWatched = () =>
+    waitUntil("both streams show a new trade", async () => {
+      const tradeCount = tradeIds.size;
+      await tradeOnce();
+      return closedOrderIds.has(askIds.at(-1)) && tradeIds.size > tradeCount;
+    });
   const tradeDuring = async (operation) => {
     let isDone = false;
-    const finished = operation.finally(() => (isDone = true));
+    const finished = operation().finally(() => (isDone = true));
     finished.catch(() => {});
     while (!isDone) await tradeOnce();
     await finished;
-    await tradeOnce();
+    await tradeUntilWatched();
   };
-  await tradeDuring(
-    (async () => {
+  try {
+    await tradeUntilWatched();
+    const firstWatchedIndex = askIds.length;
+    await tradeDuring(async () => {
       const status = JSON.parse(await deployment.run("cluster", "status", "--json"));
       process.kill(status.servers[status.leader].pid, "SIGKILL");
       await waitUntil("the leader is restarted", () => deployment.run("cluster", "up").catch(() => false));
-    })(),
-  );
-  await tradeDuring(deployment.run("upgrade", "run"));
+    });
+    assert.deepEqual([failures, askIds.slice(firstWatchedIndex).filter((id) => !closedOrderIds.has(id))], [[], []]);
 
-  assert.match(JSON.parse(await deployment.run("cluster", "status", "--json")).leader, /^operator-2-/);
-  await maker.createOrder(SYMBOL, "limit", "buy", 3, 98);
-  await waitUntil("the book shows the bid", () => `${book.bids}|${book.asks}` === "98,3|", 60_000);
-  isWatching = false;
-  assert.deepEqual(failures, []);
-  assert.equal(maker.trades[SYMBOL].length, Math.min(tradeCount, 1_000));
-  assert.equal((await taker.fetchPositions([SYMBOL]))[0].contracts, (5_000 + tradeCount) / 1_000);
+    // An upgrade ends by restarting each gateway, which closes its web connections; CCXT opens them again.
+    await tradeDuring(() => deployment.run("upgrade", "run"));
+    assert.match(JSON.parse(await deployment.run("cluster", "status", "--json")).leader, /^operator-2-/);
+    await maker.createOrder(SYMBOL, "limit", "buy", 3, 98);
+    await waitUntil("the book shows the bid", () => `${book.bids}|${book.asks}` === "98,3|", 60_000);
+    assert.deepEqual(
+      failures.filter((error) => !(error instanceof ccxt.NetworkError) || error instanceof ccxt.ChecksumError),
+      [],
+    );
+    assert.equal((await taker.fetchPositions([SYMBOL]))[0].contracts, (5_000 + askIds.length) / 1_000);
+  } finally {
+    isWatching = false;
+  }
 });

@@ -29,11 +29,20 @@ public record ApiKey(int keyId, String secret) {
 
     /** Returns the name of this key in the web API. Some calls carry no signature, so it cannot be guessed. */
     public String computeWebKey() {
-        byte[] tag = sign("lucerna-web-key-v1".getBytes(StandardCharsets.US_ASCII));
+        return computeToken("lucerna-web-key-v1");
+    }
+
+    /** Returns the token that opens this key's user data stream in the web API, and nothing else. */
+    public String computeListenKey() {
+        return computeToken("lucerna-listen-key-v1");
+    }
+
+    private String computeToken(String purpose) {
+        byte[] tag = sign(purpose.getBytes(StandardCharsets.US_ASCII));
         return keyId + "-" + HexFormat.of().formatHex(tag, 0, WEB_KEY_TAG_BYTES);
     }
 
-    /** Returns the key id that a web key claims, or 0, which no key has. */
+    /** Returns the key id that a web key or listen key claims, or 0, which no key has. */
     public static int parseKeyId(String webKey) {
         Matcher matcher = WEB_KEY_PREFIX.matcher(webKey);
         return matcher.lookingAt() ? Integer.parseInt(matcher.group(1)) : 0;

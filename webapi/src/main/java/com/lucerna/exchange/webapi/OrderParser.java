@@ -27,7 +27,8 @@ final class OrderParser {
             "timestamp",
             "recvWindow",
             "signature",
-            "apiKey", "returnRateLimits");
+            "apiKey",
+            "returnRateLimits");
     private static final Map<String, Side> SIDES = Map.of("BUY", Side.BUY, "SELL", Side.SELL);
     private static final Map<String, Boolean> IS_MARKET_BY_TYPE = Map.of("LIMIT", false, "MARKET", true);
     private static final Map<String, TimeInForce> TIMES_IN_FORCE = Map.of(

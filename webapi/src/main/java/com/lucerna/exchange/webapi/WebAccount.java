@@ -5,6 +5,9 @@ import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The session that this gateway holds for one API key. */
 final class WebAccount {
@@ -12,14 +15,23 @@ final class WebAccount {
     final AsyncSession session;
     final UserStream stream;
     long lastUseMs;
-    String listenKey = "";
-    long listenKeyExpiryMs;
 
     WebAccount(SessionGroup group, SessionOptions options, UserStream stream) {
         this.key = options.apiKey();
         this.stream = stream;
         this.session = new AsyncSession(group, options, stream);
         session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+    }
+
+    /** Returns the user data stream once it runs, or fails if the key may not read it. */
+    CompletableFuture<UserStream> waitForStream() {
+        return CallTimeouts.limitWait(stream.getFirstSubscription(), TimeUnit.SECONDS.toMillis(1))
+                .thenApply(isAccepted -> {
+                    if (!isAccepted) {
+                        throw ApiException.fromResultCode(ResultCode.NOT_PERMITTED);
+                    }
+                    return stream;
+                });
     }
 
     long getLogTimeMs() {

@@ -2,11 +2,9 @@ package com.lucerna.exchange.webapi;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochClock;
@@ -50,12 +48,12 @@ final class WebApi {
         addSigned("GET /fapi/v3/positionRisk", balances::listPositions);
         addSigned("GET /fapi/v1/userTrades", balances::listTrades);
 
-        routes.put("POST /fapi/v1/listenKey", this::renewListenKey);
-        routes.put("PUT /fapi/v1/listenKey", this::renewListenKey);
+        routes.put("POST /fapi/v1/listenKey", this::getListenKey);
+        routes.put("PUT /fapi/v1/listenKey", this::getListenKey);
         routes.put(
                 "DELETE /fapi/v1/listenKey",
                 call -> accounts.authenticate(call, false).thenApply(account -> {
-                    accounts.endListenKey(account);
+                    account.stream.closeSubscribers("the stream was closed by request");
                     return Json.createObject();
                 }));
     }
@@ -71,16 +69,10 @@ final class WebApi {
                         .thenCompose(account -> endpoint.apply(account, call.parameters())));
     }
 
-    private CompletableFuture<JsonNode> renewListenKey(ApiCall call) {
+    private CompletableFuture<JsonNode> getListenKey(ApiCall call) {
         return accounts.authenticate(call, false)
-                .thenCompose(account -> CallTimeouts.limitWait(
-                                account.stream.getFirstSubscription(), TimeUnit.SECONDS.toMillis(1))
-                        .thenApply(isAccepted -> {
-                            if (!isAccepted) {
-                                throw ApiException.fromResultCode(ResultCode.NOT_PERMITTED);
-                            }
-                            return Json.createObject().put("listenKey", accounts.renewListenKey(account));
-                        }));
+                .thenCompose(account -> account.waitForStream()
+                        .thenApply(_ -> Json.createObject().put("listenKey", account.key.computeListenKey())));
     }
 
     CompletableFuture<JsonNode> handleCall(ApiCall call) {

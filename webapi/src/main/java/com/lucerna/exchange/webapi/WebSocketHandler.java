@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi;
 
+import com.lucerna.exchange.protocol.ApiKey;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -72,13 +73,19 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
             return api.getPublicData().setSubscribed(lastSegment, this, true);
         }
         String listenKey = uri.parameters()
-                .getOrDefault("listenKey", List.of(lastSegment.matches("[0-9a-f]{64}") ? lastSegment : ""))
+                .getOrDefault("listenKey", List.of(ApiKey.parseKeyId(lastSegment) == 0 ? "" : lastSegment))
                 .getFirst();
-        if (!listenKey.isEmpty()) {
-            userStream = api.getAccounts().getUserStream(listenKey);
-            userStream.getSubscribers().add(this);
+        if (listenKey.isEmpty()) {
+            return CompletableFuture.allOf();
         }
-        return CompletableFuture.allOf();
+        return api.getAccounts()
+                .authenticateListener(listenKey)
+                .thenCompose(WebAccount::waitForStream)
+                .thenAccept(stream -> {
+                    userStream = stream;
+                    stream.getSubscribers().add(this);
+                    removeIfClosed(api);
+                });
     }
 
     @Override
