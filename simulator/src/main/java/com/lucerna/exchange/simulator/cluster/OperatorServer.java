@@ -1,0 +1,219 @@
+package com.lucerna.exchange.simulator.cluster;
+
+import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.OperatorEnvironment;
+import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.snapshot.SnapshotSettings;
+import com.lucerna.exchange.simulator.engine.CheckedEngine;
+import com.lucerna.exchange.simulator.engine.DivergentEngine;
+import com.lucerna.exchange.simulator.engine.RepeatingEngine;
+import com.lucerna.exchange.simulator.runtime.SimulatedDisk;
+import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
+import com.lucerna.exchange.storage.LogSettings;
+import com.lucerna.exchange.storage.MemoryVolume;
+import com.lucerna.exchange.storage.SegmentedLog;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
+
+/** A production operator with its log disk and its snapshot disk. */
+public final class OperatorServer extends Server {
+    private static final int MAX_ENTRY_BYTES = 72 << 10;
+    private static final long LOG_BUDGET_BYTES = 16 << 20;
+    private static final int MAX_REGISTRY_CALL_NS = 20_000_000;
+
+    private final OperatorSpec spec;
+    private final LogSettings logSettings;
+    private final boolean hasTwinEngine;
+    private final long syncNs;
+    private final List<SimulatedDisk> disks;
+    private List<MemoryVolume> diskImages;
+    private long extraSyncNs;
+    private @Nullable OperatorNode node;
+    private @Nullable SegmentedLog log;
+    private @Nullable DivergentEngine engine;
+
+    OperatorServer(Environment environment, OperatorSpec spec, long syncNs, boolean hasTwinEngine) {
+        super(
+                environment,
+                "operator-" + spec.getGeneration() + "-" + spec.operatorId(),
+                spec.getOwnConfig().host());
+        this.spec = spec;
+        this.syncNs = syncNs;
+        this.hasTwinEngine = hasTwinEngine;
+        logSettings = LogSettings.createSmall(MAX_ENTRY_BYTES, LOG_BUDGET_BYTES);
+        RandomGenerator random = scheduler.getRandom().split();
+        disks = List.of(
+                new SimulatedDisk(
+                        host, random, environment.checks().durability.createWriteObserver(spec.getGeneration())),
+                new SimulatedDisk(host, random, _ -> {}));
+        SegmentedLog.format(disks.getFirst(), logSettings);
+        diskImages = copyDisks();
+    }
+
+    @Override
+    void assembleProgram(SimulatedProcess process) {
+        disks.getFirst().clearReportedError();
+        var metrics = new Metrics();
+        Runnable wake = process::wake;
+        SegmentedLog newLog = SegmentedLog.open(disks.getFirst(), logSettings, metrics, wake, wake, wake);
+        log = newLog;
+        scheduler.writeTrace(
+                host + " found its log " + newLog.getDiskCondition() + " with lastIndex=" + newLog.getLastIndex());
+        var identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, spec.getGeneration(), spec.operatorId());
+        node = new OperatorNode(
+                spec,
+                new OperatorEnvironment(
+                        _ -> process.createNetwork(identity),
+                        _ -> wake,
+                        new FaultyLog(newLog, environment.plantedBug()),
+                        newLog::getFreeBytes,
+                        LOG_BUDGET_BYTES,
+                        disks.getLast(),
+                        SnapshotSettings.DEFAULTS,
+                        environment.identity().getSigningKey(spec.getGeneration(), spec.operatorId()),
+                        environment.registry().createServerAccess(),
+                        process.createExecutor(this::drawRegistryCallNs),
+                        process.getNanoClock(),
+                        host.getEpochClock(),
+                        scheduler.getRandom().split(),
+                        this::wrapEngine,
+                        metrics));
+        node.getAgents().forEach((role, agent) -> {
+            switch (role) {
+                case SNAPSHOT -> process.addBlockingAgent(agent, this::drawSyncNs);
+                case REGISTRY -> process.addBlockingAgent(agent, this::drawRegistryCallNs);
+                case MEMORY -> {}
+                default -> process.addAgent(agent);
+            }
+        });
+        process.addBlockingAgent(newLog.getWriterAgent(), this::drawSyncNs);
+        process.addBlockingAgent(newLog.getBackgroundAgent(), this::drawSyncNs);
+    }
+
+    private long drawSyncNs() {
+        return 1 + scheduler.getRandom().nextLong(2 * (syncNs + extraSyncNs));
+    }
+
+    private long drawRegistryCallNs() {
+        return scheduler.getRandom().nextLong(MAX_REGISTRY_CALL_NS);
+    }
+
+    private Engine wrapEngine(Engine productionEngine) {
+        Engine inner = environment.plantedBug() == PlantedBug.EXECUTE_RESEND_TWICE
+                ? new RepeatingEngine(productionEngine)
+                : productionEngine;
+        var checked = new CheckedEngine(inner, environment.executions(), hasTwinEngine);
+        engine = new DivergentEngine(checked);
+        return engine;
+    }
+
+    @Override
+    void releaseProgram() {
+        if (node != null) {
+            disks.forEach(disk -> disk.setDiscardingChanges(true));
+            node.getAgents().values().forEach(Agent::onClose);
+            disks.forEach(disk -> disk.setDiscardingChanges(false));
+        }
+        node = null;
+        log = null;
+        engine = null;
+    }
+
+    /** Only an error of the log's disk may stop an operator. */
+    @Override
+    boolean isFailureExpected(Throwable failure) {
+        return disks.getFirst().hasReportedError();
+    }
+
+    /** Returns the operator's status, or null while it is down or paused. */
+    public @Nullable OperatorReport createReport() {
+        return node != null && isRunning() ? node.createReport() : null;
+    }
+
+    public boolean matchesReport(Predicate<OperatorReport> condition) {
+        OperatorReport report = createReport();
+        return report != null && condition.test(report);
+    }
+
+    long getLastLogIndex() {
+        return log == null ? 0 : log.getLastIndex();
+    }
+
+    /** Returns whether the running program found its log empty or damaged. */
+    boolean hasStartedWithLostLog() {
+        return log != null && log.getDiskCondition() != DiskCondition.INTACT;
+    }
+
+    public void requestAbort(long announcementId) {
+        if (node != null && isRunning()) {
+            node.requestAbort(announcementId);
+        }
+    }
+
+    public Runnable failNextWrite(SimulatedDisk.PendingFault fault) {
+        SimulatedDisk disk = disks.get(scheduler.getRandom().nextInt(4) == 0 ? 1 : 0);
+        disk.setPendingFault(fault);
+        return () -> disk.setPendingFault(SimulatedDisk.PendingFault.NONE);
+    }
+
+    public Runnable slowDisks(long addedSyncNs) {
+        extraSyncNs += addedSyncNs;
+        return () -> extraSyncNs -= addedSyncNs;
+    }
+
+    public Runnable fillDisks() {
+        disks.forEach(disk -> disk.setFull(true));
+        return () -> disks.forEach(disk -> disk.setFull(false));
+    }
+
+    /** Wipes the log disk, and sometimes the snapshot disk too. */
+    public Runnable wipeDisks() {
+        Runnable restart = cutPower();
+        disks.subList(0, scheduler.getRandom().nextInt(1, 3)).forEach(SimulatedDisk::wipe);
+        return restart;
+    }
+
+    /** Replaces the log disk with its last saved image, and sometimes the snapshot disk too. */
+    public Runnable rollBackDisks() {
+        Runnable restart = cutPower();
+        for (int index = scheduler.getRandom().nextInt(2); index >= 0; index--) {
+            disks.get(index).restoreContent(diskImages.get(index));
+        }
+        return restart;
+    }
+
+    public Runnable flipDiskBit() {
+        Runnable restart = cutPower();
+        scheduler.writeTrace(host + " has a flipped bit in "
+                + disks.get(scheduler.getRandom().nextInt(2)).flipRandomBit());
+        return restart;
+    }
+
+    /** Makes the present engine diverge once, unless the returned action runs first. The operator must heal itself. */
+    public Runnable diverge(DivergentEngine.Divergence divergence) {
+        setPendingDivergence(divergence);
+        return () -> setPendingDivergence(DivergentEngine.Divergence.NONE);
+    }
+
+    private void setPendingDivergence(DivergentEngine.Divergence divergence) {
+        if (engine != null) {
+            engine.setPendingDivergence(divergence);
+        }
+    }
+
+    void saveDiskImages() {
+        diskImages = copyDisks();
+    }
+
+    private List<MemoryVolume> copyDisks() {
+        return disks.stream().map(SimulatedDisk::copyContent).toList();
+    }
+}

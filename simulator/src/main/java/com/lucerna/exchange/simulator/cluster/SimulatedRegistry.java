@@ -1,0 +1,96 @@
+package com.lucerna.exchange.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.registry.RegistryGenesis;
+import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.simulator.check.Verdict;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The production registry on an in-memory database, and the servers' unreliable access to it. */
+public final class SimulatedRegistry implements AutoCloseable {
+    private static final Set<RefusalCode> CONFLICT_CODES =
+            EnumSet.of(RefusalCode.CONFLICTING_CHECKPOINT, RefusalCode.INCONSISTENT_CHECKPOINT);
+
+    private final SqliteRegistry registry;
+    private final Verdict verdict;
+    private final RandomGenerator random;
+    private int outageCount;
+    private int lossyPeriodCount;
+
+    public SimulatedRegistry(
+            ExchangeIdentity identity, ClusterConfig initialCluster, Verdict verdict, RandomGenerator random) {
+        this.verdict = verdict;
+        this.random = random;
+        registry = SqliteRegistry.createInMemory(new RegistryGenesis(
+                identity.getConfig().exchangeId(),
+                identity.getAdministratorKey().getVerifyingKey(),
+                DeploymentIdentities.describeCluster(initialCluster),
+                new Digest(identity.getMasterSecret()),
+                true));
+    }
+
+    /** Returns access that never fails, for the checks and the administrator. */
+    public Registry getReliableAccess() {
+        return registry;
+    }
+
+    Registry createServerAccess() {
+        return (Registry) Proxy.newProxyInstance(
+                Registry.class.getClassLoader(),
+                new Class<?>[] {Registry.class},
+                (_, method, arguments) -> invokeCall(method, arguments));
+    }
+
+    private @Nullable Object invokeCall(Method method, Object @Nullable [] arguments) throws Throwable {
+        if (outageCount > 0) {
+            throw new RegistryUnavailableException("the registry is down");
+        }
+        try {
+            Object result = method.invoke(registry, arguments);
+            if (lossyPeriodCount > 0 && random.nextBoolean()) {
+                throw new RegistryUnavailableException("the reply was lost");
+            }
+            return result;
+        } catch (InvocationTargetException exception) {
+            if (exception.getCause() instanceof RegistryRefusalException refusal
+                    && CONFLICT_CODES.contains(refusal.getCode())) {
+                verdict.report(
+                        Promise.P5,
+                        "a majority signed a checkpoint that contradicts a registered one: " + refusal.getMessage());
+            }
+            throw requireNonNull(exception.getCause());
+        }
+    }
+
+    /** Fails every call until the returned action runs. */
+    public Runnable startOutage() {
+        outageCount++;
+        return () -> outageCount--;
+    }
+
+    /** Loses half of the replies, after the calls have taken effect, until the returned action runs. */
+    public Runnable startLosingReplies() {
+        lossyPeriodCount++;
+        return () -> lossyPeriodCount--;
+    }
+
+    @Override
+    public void close() {
+        registry.close();
+    }
+}

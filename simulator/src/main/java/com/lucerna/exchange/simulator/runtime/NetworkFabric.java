@@ -1,0 +1,111 @@
+package com.lucerna.exchange.simulator.runtime;
+
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts of a run and the network between them: addresses, latency and partitions. */
+public final class NetworkFabric {
+    /** Sees each frame as it is sent. */
+    public interface FrameObserver {
+        void onFrame(Host source, Host target, DirectBuffer buffer, int offset, int length);
+    }
+
+    record Listener(SimulatedNetwork network, InetSocketAddress address, LinkKind kind, LinkListener handler) {}
+
+    private record Route(Host source, Host target) {}
+
+    final Scheduler scheduler;
+    private final Map<String, Host> hostsByIp = new HashMap<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private final List<SimulatedLink> links = new ArrayList<>();
+    private final Map<Route, Integer> blockCounts = new HashMap<>();
+    private final List<FrameObserver> observers = new ArrayList<>();
+    private long latencyNs = 50_000;
+
+    public NetworkFabric(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Adds a host. {@code ip} is a literal, so that no address is ever resolved. */
+    public Host createHost(String name, String ip) {
+        var host = new Host(name, scheduler);
+        hostsByIp.put(ip, host);
+        return host;
+    }
+
+    /** Sets the least one-way delay; each segment takes up to twice as long. */
+    public void setLatencyNs(long newLatencyNs) {
+        latencyNs = newLatencyNs;
+    }
+
+    public void addObserver(FrameObserver observer) {
+        observers.add(observer);
+    }
+
+    /** Holds all segments from {@code source} to {@code target} until the returned action runs. Blocks may overlap. */
+    public Runnable blockRoute(Host source, Host target) {
+        var route = new Route(source, target);
+        blockCounts.merge(route, 1, Integer::sum);
+        return () -> blockCounts.computeIfPresent(route, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Resets the connections of {@code host} to the peers that {@code isSelected}, losing the frames in flight. */
+    public void resetConnections(Host host, Predicate<Host> isSelected) {
+        links.removeIf(SimulatedLink::isClosed);
+        for (SimulatedLink link : List.copyOf(links)) {
+            Host remoteHost = link.getRemoteHost();
+            if (link.getLocalHost().equals(host) && remoteHost != null && isSelected.test(remoteHost)) {
+                link.resetConnection();
+            }
+        }
+    }
+
+    public boolean isReachable(Host source, Host target) {
+        return target.isPowered() && (blockCounts.isEmpty() || !blockCounts.containsKey(new Route(source, target)));
+    }
+
+    long drawArrivalNs() {
+        return scheduler.getNowNs() + latencyNs + scheduler.getRandom().nextLong(latencyNs);
+    }
+
+    @Nullable
+    Host findHost(InetSocketAddress address) {
+        return hostsByIp.get(address.getHostString());
+    }
+
+    void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    void removeListeners(SimulatedNetwork network) {
+        listeners.removeIf(listener -> listener.network().equals(network));
+    }
+
+    /** Picks one of the sockets bound to the port at random, as SO_REUSEPORT does. */
+    @Nullable
+    Listener findListener(Host host, int port) {
+        List<Listener> matches = listeners.stream()
+                .filter(listener -> listener.address().getPort() == port
+                        && listener.network().getHost().equals(host))
+                .toList();
+        return matches.isEmpty() ? null : matches.get(scheduler.getRandom().nextInt(matches.size()));
+    }
+
+    void addLink(SimulatedLink link) {
+        links.add(link);
+    }
+
+    void reportFrame(Host source, Host target, DirectBuffer buffer, int offset, int length) {
+        for (FrameObserver observer : observers) {
+            observer.onFrame(source, target, buffer, offset, length);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package com.lucerna.exchange.simulator.scenario;
+
+/** What happens between the set-up of a run and its final checks. */
+public enum Scenario {
+    /** One fault at a time, with a limit on the acknowledgment gap. */
+    SINGLE_FAULTS,
+    /** Overlapping faults, which may take the majority away. */
+    MIXED_FAULTS,
+    /** Upgrades, each with at most one fault at a chosen step of the handoff, and a limit on the gap. */
+    UPGRADE,
+    /** Upgrades during overlapping faults on both clusters. */
+    UPGRADE_WITH_MIXED_FAULTS;
+
+    private static final long MIXED_DURATION_MS = 5_000;
+
+    /** Returns the scenario of a seed when none is chosen. */
+    public static Scenario forSeed(long seed) {
+        return values()[Math.floorMod(seed, values().length)];
+    }
+
+    void runOn(Simulation simulation) {
+        switch (this) {
+            case SINGLE_FAULTS -> FaultSchedules.runSingleFaults(simulation);
+            case MIXED_FAULTS -> simulation.runForMs(FaultSchedules.scheduleMixedFaults(simulation, MIXED_DURATION_MS));
+            case UPGRADE -> Upgrades.runWithStepFaults(simulation);
+            case UPGRADE_WITH_MIXED_FAULTS -> Upgrades.runWithMixedFaults(simulation);
+        }
+    }
+}

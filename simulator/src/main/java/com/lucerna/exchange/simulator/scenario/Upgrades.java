@@ -1,0 +1,134 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
+import com.lucerna.exchange.simulator.engine.DivergentEngine;
+import com.lucerna.exchange.simulator.runtime.Scheduler;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Sequences of upgrades, with faults. */
+final class Upgrades {
+    /** What goes wrong at the chosen step. */
+    enum HandoffFault {
+        NONE,
+        GREEN_ABSENT,
+        GREEN_SLOW,
+        GREEN_DIVERGENT,
+        GREEN_KILLED,
+        CLUSTERS_PARTITIONED,
+        BLUE_LEADER_KILLED,
+        BLUE_LEADER_PAUSED,
+        GREEN_LEADER_KILLED,
+        GREEN_LEADER_PAUSED,
+        REGISTRY_DOWN,
+        CANCELLED
+    }
+
+    private static final long GAP_LIMIT_MS = 1_000;
+    private static final long MIXED_DURATION_MS = 6_000;
+
+    /** After green's report these take the active cluster's majority away, so only healing ends the gap. */
+    private static final Set<HandoffFault> MAJORITY_FAULTS =
+            EnumSet.of(HandoffFault.GREEN_KILLED, HandoffFault.CLUSTERS_PARTITIONED, HandoffFault.GREEN_SLOW);
+
+    private Upgrades() {}
+
+    static void runWithStepFaults(Simulation simulation) {
+        for (int remaining = simulation.environment.scheduler().getRandom().nextInt(1, 4); remaining > 0; remaining--) {
+            HandoffFault fault = simulation.injector.pickElement(List.of(HandoffFault.values()));
+            runUpgrade(simulation, fault, simulation.injector.pickElement(List.of(Upgrade.Step.values())));
+        }
+    }
+
+    /** Runs one upgrade with {@code fault} at {@code step}, and returns whether green took over. */
+    static boolean runUpgrade(Simulation simulation, HandoffFault fault, Upgrade.Step step) {
+        Scheduler scheduler = simulation.environment.scheduler();
+        var upgrade = new Upgrade(simulation, drawOperatorCount(simulation));
+        simulation.environment.checks().gaps.restartMeasurement();
+        if (fault != HandoffFault.GREEN_ABSENT) {
+            upgrade.startGreen();
+        }
+        upgrade.announce();
+        upgrade.runToStep(step);
+        if (scheduler.getRandom().nextBoolean()) {
+            simulation.runForMs(scheduler.getRandom().nextLong(4));
+        }
+        scheduler.writeTrace("FAULT " + fault + " at " + step);
+        Runnable repair = injectFault(simulation, upgrade, fault);
+        simulation.runForMs(scheduler.drawLogUniform(200, 4_000));
+        scheduler.writeTrace("REPAIR " + fault);
+        repair.run();
+        boolean isCommitted = upgrade.waitForOutcome();
+        upgrade.finish(isCommitted);
+        simulation.waitUntilHealthy();
+        if (!isCommitted || !MAJORITY_FAULTS.contains(fault)) {
+            simulation.checkGap(Promise.P9, "fault=" + fault + " step=" + step, GAP_LIMIT_MS);
+        }
+        if (fault == HandoffFault.NONE && !isCommitted) {
+            simulation.environment.checks().verdict.report(Promise.P9, "an upgrade without a fault was aborted");
+        }
+        return isCommitted;
+    }
+
+    private static Runnable injectFault(Simulation simulation, Upgrade upgrade, HandoffFault fault) {
+        return switch (fault) {
+            case NONE, GREEN_ABSENT -> () -> {};
+            case GREEN_SLOW ->
+                applyToAll(upgrade.green, operator -> operator.slowDisks(400 * Scheduler.NANOS_PER_MILLI));
+            case GREEN_DIVERGENT -> {
+                Runnable disarm =
+                        applyToAll(upgrade.green, operator -> operator.diverge(DivergentEngine.Divergence.OUTPUT));
+                // Once green has taken over, a majority of it that agrees on a wrong result is beyond any check.
+                upgrade.runToStep(Upgrade.Step.BLUE_SEALED);
+                disarm.run();
+                yield () -> {};
+            }
+            case GREEN_KILLED -> applyToAll(upgrade.green, OperatorServer::kill);
+            case CLUSTERS_PARTITIONED ->
+                simulation.injector.partitionHosts(upgrade.blue.listHosts(), upgrade.green.listHosts());
+            case BLUE_LEADER_KILLED -> applyToLeader(upgrade.blue, OperatorServer::kill);
+            case BLUE_LEADER_PAUSED -> applyToLeader(upgrade.blue, OperatorServer::pause);
+            case GREEN_LEADER_KILLED -> applyToLeader(upgrade.green, OperatorServer::kill);
+            case GREEN_LEADER_PAUSED -> applyToLeader(upgrade.green, OperatorServer::pause);
+            case REGISTRY_DOWN -> simulation.environment.registry().startOutage();
+            case CANCELLED -> {
+                upgrade.cancel();
+                yield () -> {};
+            }
+        };
+    }
+
+    private static Runnable applyToAll(SimulatedCluster cluster, Function<OperatorServer, Runnable> fault) {
+        return FaultInjector.combineActions(
+                cluster.getOperators().stream().map(fault).toList());
+    }
+
+    private static Runnable applyToLeader(SimulatedCluster cluster, Function<OperatorServer, Runnable> fault) {
+        return fault.apply(Objects.requireNonNullElse(
+                cluster.findLeader(), cluster.getOperators().getFirst()));
+    }
+
+    static void runWithMixedFaults(Simulation simulation) {
+        var upgrade = new Upgrade(simulation, drawOperatorCount(simulation));
+        upgrade.startGreen();
+        upgrade.announce();
+        Scheduler scheduler = simulation.environment.scheduler();
+        // Faults that start early nearly always cause an abort, so half of the runs start them near the boundary.
+        upgrade.runToStep(
+                scheduler.getRandom().nextBoolean()
+                        ? Upgrade.Step.BEFORE_ANNOUNCEMENT
+                        : simulation.injector.pickElement(List.of(Upgrade.Step.values())));
+        simulation.runForMs(
+                FaultSchedules.scheduleMixedFaults(simulation, scheduler.drawLogUniform(500, MIXED_DURATION_MS)));
+        upgrade.finish(upgrade.waitForOutcome());
+    }
+
+    private static int drawOperatorCount(Simulation simulation) {
+        return simulation.injector.pickElement(List.of(3, 3, 5));
+    }
+}
