@@ -163,7 +163,7 @@ final class ConsensusAgent implements Agent {
         workCount += releaser.releaseOutputs();
         publishStatus(nowNs);
         orderPort.flushLinks();
-        if (!orderStatus.equals(feedStatus)) {
+        if (!orderStatus.isSameAs(feedStatus)) {
             feedStatus = orderStatus;
             reportUpdater.run();
         }

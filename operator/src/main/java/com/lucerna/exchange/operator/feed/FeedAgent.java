@@ -170,7 +170,7 @@ public final class FeedAgent extends FrameListener implements Agent {
     private int sendStatusIfDue() {
         ServingStatus latest = statusSupplier.get();
         long nowNs = clock.nanoTime();
-        if (latest.equals(status) && nowNs - nextStatusNs < 0) {
+        if (latest.isSameAs(status) && nowNs - nextStatusNs < 0) {
             return 0;
         }
         status = latest;

@@ -158,7 +158,10 @@ public final class HandoffCoordinator implements EpochEnder {
             return false;
         }
         lastAbortReason = reason;
-        LOG.warn("Aborting {} because {}", appender.getProjectedState().getPlan(), reason);
+        LOG.warn(
+                "Aborting announcementId={} because {}",
+                appender.getProjectedState().getPlan().announcementId(),
+                reason);
         return true;
     }
 

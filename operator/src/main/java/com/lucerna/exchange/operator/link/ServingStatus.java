@@ -28,6 +28,12 @@ public record ServingStatus(
                 : new ServingStatus(generation, newTerm, newRole, newAdmission, isNowDiskFull, newNextGeneration);
     }
 
+    /** Returns whether this is the very instance {@code other}, which {@link #withValues} keeps while nothing changes. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isSameAs(ServingStatus other) {
+        return this == other;
+    }
+
     public OperatorStatusEncoder encode(OperatorStatusEncoder encoder, long verifiedPosition, long timeMs) {
         return encoder.generation(generation)
                 .term(term)

@@ -176,7 +176,12 @@ public final class Replica {
         if (committedState.getGeneration() == generation) {
             activationIndex = Math.min(activationIndex, index);
         }
-        LOG.info("Committed {} at logIndex={}: {}", entry.getKind(), index, committedState);
+        LOG.info(
+                "Committed {} of announcementId={} at logIndex={} position={}",
+                entry.getKind(),
+                committedState.getPlan().announcementId(),
+                index,
+                entry.getPosition());
     }
 
     /** Extends the output hash over the executed slots. */

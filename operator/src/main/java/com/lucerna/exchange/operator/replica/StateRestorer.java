@@ -145,7 +145,7 @@ public final class StateRestorer {
         }
         replica.loadState(new RestoredEpoch(address, restored.cluster(), engineDecorator.apply(restored.engine())));
         isAwaitingLaterSnapshot = false;
-        LOG.info("Restored {} at {}", restored.cluster(), address);
+        LOG.info("Restored epoch={} position={} from {}", replica.getBaseEpoch(), replica.getBasePosition(), address);
     }
 
     /** Frees the engine of a restore that will not be installed, now or when it completes. */

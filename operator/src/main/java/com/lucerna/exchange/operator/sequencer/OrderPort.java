@@ -80,7 +80,7 @@ public final class OrderPort extends FrameListener {
                 }
             }
         }
-        if (latest.equals(status) && nowNs - nextStatusNs < 0) {
+        if (latest.isSameAs(status) && nowNs - nextStatusNs < 0) {
             return;
         }
         boolean hasPaused = nowNs - nextStatusNs > 10 * ServingStatus.INTERVAL_NS;

@@ -18,7 +18,6 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param outvoteRetryMs how long an operator that diverged again on replay waits for a later snapshot
  * @param handoffTimeoutMs the time from SEAL to ABORT if the new cluster does not report
  * @param handoffMaxLagMs the lag above which the new cluster is not ready
- * @param warmUpMs the longest time that a starting operator spends compiling its order path on synthetic load
  */
 public record OperatorSettings(
         int pipelineSlotCount,
@@ -33,15 +32,13 @@ public record OperatorSettings(
         int hashTieTimeoutMs,
         int outvoteRetryMs,
         int handoffTimeoutMs,
-        int handoffMaxLagMs,
-        int warmUpMs) {
+        int handoffMaxLagMs) {
     public static final OperatorSettings DEFAULT = new OperatorSettings(
-            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 5000, 3000, 60_000, 250, 50,
-            3000);
+            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 5000, 3000, 60_000, 250, 50);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
-            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 5000, 3000, 10_000, 250, 50, 0);
+            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 5000, 3000, 10_000, 250, 50);
 
     public OperatorSettings {
         checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64);
@@ -57,7 +54,6 @@ public record OperatorSettings(
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
         checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, 500);
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
-        checkRange("warm_up_ms", warmUpMs, 0, 60_000);
     }
 
     private static void checkPowerOfTwo(String name, int value, int minimum) {

@@ -1,0 +1,77 @@
+package com.lucerna.exchange.operator.command;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarFile;
+import java.util.zip.ZipEntry;
+import org.agrona.ExpandableArrayBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs, at start, the first use of code that would otherwise first run inside a checkpoint stall, a failover or a
+ * handoff. Loading and linking one class from the jar takes about a millisecond.
+ */
+final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final String ROOT_PACKAGE = "com/lucerna/exchange/";
+    private static final List<String> PACKAGES =
+            List.of("operator/", "consensus/", "engine/", "protocol/", "storage/", "transport/");
+    private static final String CLASS_SUFFIX = ".class";
+    private static final int FREEZE_COUNT = 20;
+
+    private WarmUp() {}
+
+    static void prepareRarePaths(OperatorSpec spec) {
+        loadClasses();
+        try (Engine engine = Engines.createEngine(
+                spec.createGenesis(),
+                OperatorNode.SIGNATURE_VERIFIER,
+                spec.cluster().rulesVersion())) {
+            var chunk = new ExpandableArrayBuffer();
+            for (int i = 0; i < FREEZE_COUNT; i++) {
+                try (FrozenState view = engine.freeze()) {
+                    view.encodeNextChunk(chunk, 0);
+                }
+            }
+        }
+    }
+
+    private static void loadClasses() {
+        try {
+            Path location = Path.of(WarmUp.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toURI());
+            if (!Files.isRegularFile(location)) {
+                return;
+            }
+            try (var jar = new JarFile(location.toFile())) {
+                for (String name : jar.stream()
+                        .map(ZipEntry::getName)
+                        .filter(WarmUp::isServerClass)
+                        .toList()) {
+                    Class.forName(name.substring(0, name.length() - CLASS_SUFFIX.length())
+                            .replace('/', '.'));
+                }
+            }
+        } catch (IOException | URISyntaxException | ClassNotFoundException e) {
+            LOG.warn("Classes will be loaded on first use: {}", e.toString());
+        }
+    }
+
+    private static boolean isServerClass(String entryName) {
+        return entryName.endsWith(CLASS_SUFFIX)
+                && entryName.startsWith(ROOT_PACKAGE)
+                && PACKAGES.stream().anyMatch(name -> entryName.startsWith(name, ROOT_PACKAGE.length()));
+    }
+}
