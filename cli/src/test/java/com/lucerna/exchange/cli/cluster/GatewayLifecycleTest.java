@@ -1,37 +1,30 @@
-package com.lucerna.exchange.cli;
+package com.lucerna.exchange.cli.cluster;
 
+import static com.lucerna.exchange.cli.cluster.TestExchange.MARKET_ID;
+import static com.lucerna.exchange.cli.cluster.TestExchange.PRICE_TICKS;
+import static com.lucerna.exchange.cli.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.CommandResult;
-import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
-import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.OrderState;
-import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.settlement.FundingRequest;
-import com.lucerna.exchange.settlement.Grant;
-import com.lucerna.exchange.settlement.HttpRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -41,82 +34,37 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Stops and kills real gateway processes under their clients. Gateway 1 relays the public feeds. */
 class GatewayLifecycleTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final int MARKET_ID = 1;
-    private static final int MOVING_ACCOUNT_ID = 2;
-    private static final int STRANDED_ACCOUNT_ID = 3;
-
+    private static TestExchange exchange;
     private static LocalCluster cluster;
     private static Deployment deployment;
 
     @BeforeAll
     static void startExchange(@TempDir Path directory) throws IOException {
-        cluster = LocalCluster.create(directory.resolve("exchange"), DeploymentPlan.createLocal(3, 2, 1, 600_000));
-        deployment = cluster.getDeployment();
+        exchange = new TestExchange(directory.resolve("exchange"), 600_000);
+        cluster = exchange.getCluster();
+        deployment = exchange.getDeployment();
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Files.writeString(
                     deployment.getSettingsFile(),
-                    "[gateway]\ndefault_requests_per_second = 100000\nrelays = [{ gateway = 1, port = %d }]\n"
-                            .formatted(socket.getLocalPort()));
+                    "\n[gateway]\nrelays = [{ gateway = 1, port = %d }]\n".formatted(socket.getLocalPort()),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
         }
-        cluster.disableSpinning().start();
-        var commands = new AdminCommands().setMarket(createMarket());
-        for (int accountId : List.of(MOVING_ACCOUNT_ID, STRANDED_ACCOUNT_ID)) {
-            commands.setAccount(accountId, 0, 0)
-                    .issueKey(accountId, accountId, Set.of(Scope.READ, Scope.TRADE, Scope.ORACLE));
-            try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
-                registry.fundAccounts(FundingRequest.createFaucetRequest(
-                        accountId, List.of(new Grant(accountId, 0, 1_000_000_000_000L))));
-            }
-        }
-        try (ExchangeClient admin = DeploymentClients.connectClient(deployment, Limits.ADMIN_KEY_ID, 0)) {
-            assertThat(admin.administer(commands, DeploymentClients.createAdminSigner(deployment))
-                            .code())
-                    .isEqualTo(ResultCode.OK);
-        }
-        try (ExchangeClient oracle = DeploymentClients.connectClient(deployment, STRANDED_ACCOUNT_ID, 1)) {
-            oracle.execute(new Commands().reportPrices(new int[] {MARKET_ID}, new long[] {1_000}));
-            Waits.waitUntil(
-                    "the deposits are credited",
-                    TIMEOUT,
-                    () -> oracle.getAccount().cash() > 0);
-        }
+        exchange.start();
     }
 
     @AfterAll
     static void stopExchange() {
-        cluster.close();
+        exchange.close();
     }
 
-    private static MarketParameters createMarket() {
-        return new MarketParameters(
-                MARKET_ID,
-                "TEST",
-                10_000_000,
-                1_000_000,
-                100,
-                500,
-                500_000,
-                50_000,
-                10_000,
-                5_000,
-                0,
-                0,
-                10_000_000_000L,
-                1_000_000,
-                10_000_000,
-                0,
-                0,
-                0,
-                1,
-                List.of(new MarketParameters.MarginTier(0, 100_000)));
-    }
-
-    private static ExchangeClient connectWithCancelOnDisconnect(int accountId, int gatewayCount) {
+    /** Opens a second session of the account of {@code trader}, on the first {@code gatewayCount} gateways. */
+    private static ExchangeClient connectWithCancelOnDisconnect(ExchangeClient trader, int gatewayCount) {
         var options = SessionOptions.createDefault(
                 DeploymentClients.listGateways(deployment, 0).subList(0, gatewayCount),
-                DeploymentClients.deriveApiKey(deployment, accountId));
-        return ExchangeClient.connect(options.withCancelOnDisconnect(true), deployment.getAuthorityCertificateFile());
+                DeploymentClients.deriveApiKey(deployment, trader.getAccount().accountId()));
+        return ExchangeClient.connect(
+                options.withSlot(1).withCancelOnDisconnect(true), deployment.getAuthorityCertificateFile());
     }
 
     private static long placeOrder(ExchangeClient client, Side side, long priceTicks) {
@@ -132,7 +80,8 @@ class GatewayLifecycleTest {
 
     @Test
     void rollingRestartLosesNoOrderAndNoEvent() {
-        try (ExchangeClient client = connectWithCancelOnDisconnect(MOVING_ACCOUNT_ID, 2)) {
+        try (ExchangeClient trader = exchange.connectNewTrader();
+                ExchangeClient client = connectWithCancelOnDisconnect(trader, 2)) {
             var feedOrderCount = new AtomicInteger();
             client.watchBook(
                     MARKET_ID,
@@ -148,7 +97,7 @@ class GatewayLifecycleTest {
             List<Long> orderIds = new ArrayList<>();
             Waits.waitUntil("both gateways have restarted", TIMEOUT.multipliedBy(3), () -> {
                 for (int index = 0; index < 10; index++) {
-                    orderIds.add(placeOrder(client, Side.BUY, 900));
+                    orderIds.add(placeOrder(client, Side.BUY, PRICE_TICKS - 1));
                 }
                 return restarts.isDone();
             });
@@ -164,9 +113,9 @@ class GatewayLifecycleTest {
     @Test
     void cancelsTheOrdersOfASessionWhoseGatewayDied() {
         Node gateway = Node.ofGateway(0);
-        try (ExchangeClient stranded = connectWithCancelOnDisconnect(STRANDED_ACCOUNT_ID, 1);
-                ExchangeClient observer = DeploymentClients.connectClient(deployment, STRANDED_ACCOUNT_ID, 1)) {
-            placeOrder(stranded, Side.SELL, 1_100);
+        try (ExchangeClient observer = exchange.connectNewTrader();
+                ExchangeClient stranded = connectWithCancelOnDisconnect(observer, 1)) {
+            placeOrder(stranded, Side.SELL, PRICE_TICKS + 1);
             assertThat(observer.getOpenOrders(MARKET_ID)).hasSize(1);
             cluster.killNode(gateway);
             Waits.waitUntil(
