@@ -6,15 +6,16 @@ import org.agrona.DirectBuffer;
 
 /** Owns a state while its chunks are loaded, and then passes it to an engine. */
 final class ChunkRestorer implements EngineRestorer {
-    private final ExchangeState state = new ExchangeState();
-    private final StateLoader loader = new StateLoader(state);
+    private final ExchangeState state;
+    private final StateLoader loader;
     private final SignatureVerifier verifier;
-    private final int rulesVersion;
+
     private boolean isOpen = true;
 
     ChunkRestorer(SignatureVerifier verifier, int rulesVersion) {
         this.verifier = verifier;
-        this.rulesVersion = rulesVersion;
+        state = new ExchangeState(rulesVersion);
+        loader = new StateLoader(state);
     }
 
     @Override
@@ -35,7 +36,7 @@ final class ChunkRestorer implements EngineRestorer {
         loader.finishLoading();
         loader.close();
         isOpen = false;
-        return new TradingEngine(state, verifier, rulesVersion);
+        return new TradingEngine(state, verifier);
     }
 
     @Override

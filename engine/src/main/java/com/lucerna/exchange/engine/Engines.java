@@ -8,10 +8,9 @@ public final class Engines {
 
     /** Returns an engine in the genesis state. It costs well under a millisecond and a few hundred KiB. */
     public static Engine createEngine(Genesis genesis, SignatureVerifier verifier, int rulesVersion) {
-        RulesVersion.checkSupported(rulesVersion);
-        ExchangeState state = new ExchangeState();
+        ExchangeState state = new ExchangeState(RulesVersion.checkSupported(rulesVersion));
         state.applyGenesis(genesis);
-        return new TradingEngine(state, verifier, rulesVersion);
+        return new TradingEngine(state, verifier);
     }
 
     /** Starts rebuilding an engine from the chunks of a {@link FrozenState}. */

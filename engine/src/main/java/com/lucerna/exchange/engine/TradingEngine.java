@@ -14,13 +14,13 @@ final class TradingEngine implements Engine {
     private final BatchExecutor batchExecutor;
     private final QueryExecutor queryExecutor;
     private EpochSchedule epochSchedule = new EpochSchedule(0, 0);
-    private int rulesVersion;
+
     private boolean isClosed;
 
     /** Takes ownership of {@code state}. */
-    TradingEngine(ExchangeState state, SignatureVerifier verifier, int rulesVersion) {
+    TradingEngine(ExchangeState state, SignatureVerifier verifier) {
         this.state = state;
-        this.rulesVersion = rulesVersion;
+
         batchExecutor = new BatchExecutor(state, verifier);
         queryExecutor = new QueryExecutor(state);
     }
@@ -35,17 +35,17 @@ final class TradingEngine implements Engine {
     public int query(
             int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset) {
         checkOpen();
-        return queryExecutor.executeQuery(accountId, rulesVersion, query, offset, length, reply, replyOffset);
+        return queryExecutor.executeQuery(accountId, query, offset, length, reply, replyOffset);
     }
 
     @Override
     public int getRulesVersion() {
-        return rulesVersion;
+        return state.getRulesVersion();
     }
 
     @Override
     public void setRulesVersion(int rulesVersion) {
-        this.rulesVersion = RulesVersion.checkSupported(rulesVersion);
+        state.setRulesVersion(RulesVersion.checkSupported(rulesVersion));
     }
 
     @Override

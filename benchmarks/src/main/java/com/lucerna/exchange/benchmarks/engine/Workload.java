@@ -3,7 +3,7 @@ package com.lucerna.exchange.benchmarks.engine;
 /** A seeded source of commands for an {@link ExchangeDriver}. */
 abstract class Workload {
     static final int MARKET_COUNT = 120;
-    static final long AMPLE_CASH = 10_000_000 * ExchangeDriver.CASH_UNIT;
+    static final long AMPLE_CASH = 4_000_000 * ExchangeDriver.CASH_UNIT;
 
     private static final int ORACLE_INTERVAL_MS = 1_000;
     private static final int PRELOAD_BATCH_SIZE = 4_096;

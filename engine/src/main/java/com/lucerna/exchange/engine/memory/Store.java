@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.memory;
 
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +15,12 @@ import org.agrona.UnsafeApi;
  * and then reads the stamp: if it is old, no write overlapped; if it is new, the pool has the frozen record.
  */
 public final class Store {
+    static {
+        if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
+            throw new IllegalStateException("the engine needs a little-endian processor");
+        }
+    }
+
     private static final long POOL_CAPACITY_BYTES = 64L << 30;
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
     private static final int POOL_RESERVE_DIVISOR = 16;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.snapshot;
 
 import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -13,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One chunk off the heap, and space for one record. See {@code docs/state-format.md} for the header. */
 final class ChunkBuffer implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+
     private static final Field.Uint8 VERSION = new Field.Uint8("formatVersion", 0);
     private static final Field.Uint8 SECTION_ID = new Field.Uint8("sectionId", 1);
     static final Field.Int32 CHUNK_INDEX = new Field.Int32("chunkIndex", 2);
@@ -35,9 +36,17 @@ final class ChunkBuffer implements AutoCloseable {
     private long end;
     private Section section = Section.END;
 
-    void beginChunk(Section chunkSection, int chunkIndex, int firstRecordIndex) {
+    /** Returns the format that a state is encoded in while these rules are in force. Both supported versions use 1. */
+    static int getFormatVersion(int rulesVersion) {
+        return switch (rulesVersion) {
+            case RulesVersion.PREVIOUS, RulesVersion.CURRENT -> 1;
+            default -> throw new IllegalArgumentException("rulesVersion=" + rulesVersion + " has no state format");
+        };
+    }
+
+    void beginChunk(int formatVersion, Section chunkSection, int chunkIndex, int firstRecordIndex) {
         section = chunkSection;
-        VERSION.set(header, FORMAT_VERSION);
+        VERSION.set(header, formatVersion);
         SECTION_ID.set(header, section.id);
         CHUNK_INDEX.set(header, chunkIndex);
         FIRST_RECORD_INDEX.set(header, firstRecordIndex);
@@ -69,8 +78,10 @@ final class ChunkBuffer implements AutoCloseable {
                     + FrozenState.MAX_CHUNK_LENGTH + "]");
         }
         chunk.getBytes(offset, bytes, 0, length);
-        if (VERSION.get(header) != FORMAT_VERSION) {
-            throw new StateFormatException("formatVersion=" + VERSION.get(header) + " is not " + FORMAT_VERSION);
+        int formatVersion = VERSION.get(header);
+        if (formatVersion != getFormatVersion(RulesVersion.CURRENT)
+                && formatVersion != getFormatVersion(RulesVersion.PREVIOUS)) {
+            throw new StateFormatException("formatVersion=" + formatVersion + " is not supported by this release");
         }
         section = Arrays.stream(Section.values())
                 .filter(candidate -> candidate.id == SECTION_ID.get(header))

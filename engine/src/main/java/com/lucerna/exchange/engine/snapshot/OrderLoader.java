@@ -55,12 +55,12 @@ final class OrderLoader {
                 long position = accounts.claimPosition(
                         OrderRecord.ACCOUNT_ID.get(group[i]), OrderRecord.MARKET_ID.get(group[i]));
                 OrderRecord.POSITION.set(group[i], accounts.positions.getIndex(position));
-                prefetcher.touchLine(position);
+                Prefetcher.touchRecord(position);
             }
             for (int i = 0; i < groupSize; i++) {
                 long sideBlock = PositionRecord.getSideBlock(
                         state.openOrders.getPosition(group[i]), OrderRecord.getSide(group[i]));
-                prefetcher.touchLine(
+                Prefetcher.touchRecord(
                         orders.getRecord(PositionRecord.ORDERS.tail().get(sideBlock)));
             }
             for (int i = 0; i < groupSize; i++) {
@@ -96,7 +96,7 @@ final class OrderLoader {
                 groupSize = 0;
                 for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
                     group[groupSize++] = orders.getRecord(index);
-                    prefetcher.touchLine(orders.getRecord(index));
+                    Prefetcher.touchRecord(orders.getRecord(index));
                 }
                 addGroupToBooks(groupSize);
             } while (groupSize == GROUP_SIZE);
@@ -109,10 +109,10 @@ final class OrderLoader {
             levelIds[i] = getMarket(order)
                     .getBook(OrderRecord.getSide(order))
                     .findLevelId(OrderRecord.PRICE_TICKS.get(order));
-            prefetcher.touchLine(state.openOrders.getPosition(order));
+            Prefetcher.touchRecord(state.openOrders.getPosition(order));
         }
         for (int i = 0; i < groupSize; i++) {
-            prefetcher.touchLine(orders.getRecord(state.markets.getLastOrderIndex(levelIds[i])));
+            Prefetcher.touchRecord(orders.getRecord(state.markets.getLastOrderIndex(levelIds[i])));
         }
         for (int i = 0; i < groupSize; i++) {
             state.openOrders.addToBook(group[i], getMarket(group[i]));

@@ -36,6 +36,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable conditions;
     private final int oldestClosedIndex;
     private final int closedCount;
+    private final int formatVersion;
 
     // Created by the walking thread.
     private @Nullable ChunkBuffer buffer;
@@ -60,6 +61,7 @@ public final class StateEncoder implements FrozenState {
         conditions = state.knownOrders.conditions.freezeTable(viewPosition);
         oldestClosedIndex = state.knownOrders.getOldestClosedIndex();
         closedCount = state.knownOrders.getClosedCount();
+        formatVersion = ChunkBuffer.getFormatVersion(state.getRulesVersion());
     }
 
     @Override
@@ -73,7 +75,7 @@ public final class StateEncoder implements FrozenState {
         }
         while (!isComplete()) {
             Section section = SECTIONS.get(sectionIndex);
-            buffer.beginChunk(section, chunkIndex, recordIndex);
+            buffer.beginChunk(formatVersion, section, chunkIndex, recordIndex);
             if (fillChunk(section, buffer, auditor) > 0 || section == Section.END) {
                 chunkIndex++;
                 return buffer.copyChunk(target, offset);

@@ -13,6 +13,8 @@ import com.lucerna.exchange.engine.memory.Table;
 public final class BookSide {
     public static final int NO_LEVEL = 0;
 
+    private static final int RECENT_PAGE_COUNT = 512;
+
     private final long keyPrefix;
     /** The rank of a price is the price XOR this mask. */
     private final int rankMask;
@@ -23,6 +25,11 @@ public final class BookSide {
     private int bestLevelId = NO_LEVEL;
     private long bestRank = Long.MAX_VALUE;
     private int orderCount;
+    /**
+     * A direct-mapped cache in front of the hash index: the page's number in the high half and its index in the low half.
+     * Pages near the best price share a few cache lines here, but have one line each in the hash index.
+     */
+    private final long[] recentPages = new long[RECENT_PAGE_COUNT];
 
     BookSide(int marketId, int side, LevelPages pages, Table orders, Table treeNodes) {
         keyPrefix = (2L * marketId + side) << Integer.SIZE;
@@ -93,7 +100,12 @@ public final class BookSide {
     /** Returns the level of this price, which may be empty, or a level of the unused page 0 if it has no page. */
     public int findLevelId(int priceTicks) {
         int rank = priceTicks ^ rankMask;
-        int pageIndex = pages.findPageIndex(keyPrefix | (rank & ~LevelPages.SLOT_MASK));
+        int pageNumber = rank >>> LevelPages.SLOT_BITS;
+        long entry = recentPages[pageNumber & (RECENT_PAGE_COUNT - 1)];
+        int pageIndex = (int) entry;
+        if (entry >>> Integer.SIZE != pageNumber || pageIndex == NO_INDEX) {
+            pageIndex = loadPageIndex(pageNumber);
+        }
         return pageIndex << LevelPages.SLOT_BITS | (rank & LevelPages.SLOT_MASK);
     }
 
@@ -126,6 +138,12 @@ public final class BookSide {
         LevelPages.TOTAL_LOTS.add(pages.getLevel(OrderRecord.LEVEL.get(order)), -lots);
     }
 
+    private int loadPageIndex(int pageNumber) {
+        int pageIndex = pages.findPageIndex(keyPrefix | (long) pageNumber << LevelPages.SLOT_BITS);
+        recentPages[pageNumber & (RECENT_PAGE_COUNT - 1)] = (long) pageNumber << Integer.SIZE | pageIndex;
+        return pageIndex;
+    }
+
     private int openLevel(int foundLevelId, int rank) {
         int pageIndex = foundLevelId >>> LevelPages.SLOT_BITS;
         int slot = rank & LevelPages.SLOT_MASK;
@@ -147,7 +165,9 @@ public final class BookSide {
         int pageIndex = levelId >>> LevelPages.SLOT_BITS;
         pages.addToLevelCount(-1);
         if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1 << (levelId & LevelPages.SLOT_MASK))) == 0) {
-            pageByFirstRank.removeEntry(getRank(levelId) & ~LevelPages.SLOT_MASK, 0);
+            int rank = getRank(levelId);
+            recentPages[(rank >>> LevelPages.SLOT_BITS) & (RECENT_PAGE_COUNT - 1)] = 0;
+            pageByFirstRank.removeEntry(rank & ~LevelPages.SLOT_MASK, 0);
             pages.freePage(pageIndex);
         }
         if (levelId == bestLevelId) {

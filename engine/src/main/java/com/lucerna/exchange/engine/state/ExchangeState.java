@@ -27,6 +27,21 @@ public final class ExchangeState {
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
 
+    private int rulesVersion;
+
+    public ExchangeState(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
+    }
+
+    /** Returns the version of the rules in force. Every rule and encoding that differs between versions reads it here. */
+    public int getRulesVersion() {
+        return rulesVersion;
+    }
+
+    public void setRulesVersion(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
+    }
+
     /** Turns an empty state into the genesis state. */
     public void applyGenesis(Genesis genesis) {
         byte[] exchangeId = genesis.getExchangeId().getBytes(StandardCharsets.UTF_8);

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -127,9 +128,9 @@ public final class Markets {
         return orderCount;
     }
 
-    /** Returns the address of a level of any book, for prefetching. */
-    public long getLevel(int levelId) {
-        return levelPages.getLevel(levelId);
+    /** Prefetches a level of any book. */
+    public void touchLevel(int levelId) {
+        Prefetcher.touchField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
     }
 
     /** Returns the index of the last order of a level of any book, for prefetching. */

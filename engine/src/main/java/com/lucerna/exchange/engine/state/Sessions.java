@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Store;
@@ -51,6 +52,11 @@ public final class Sessions {
 
     public long findSession(int sessionId) {
         return sessionId >= 1 && sessionId < table.getIndexLimit() ? table.getRecord(sessionId) : NO_RECORD;
+    }
+
+    /** Like {@link #findSession}, but an unknown id gives the all-zero record. */
+    public long getSessionOrZero(int sessionId) {
+        return table.getRecord(sessionId >= 1 && sessionId < table.getIndexLimit() ? sessionId : NO_INDEX);
     }
 
     public long findSessionOfKey(long key, int slot) {

@@ -32,6 +32,7 @@ public final class BatchExecutor {
     private final RiskScan riskScan;
     private final Connections connections;
     private final RequestSequencer sequencer;
+    private final InputPrefetcher prefetcher;
     private final SourceInputDecoder source = new SourceInputDecoder();
     private final LoginInputDecoder login = new LoginInputDecoder();
     private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
@@ -42,6 +43,7 @@ public final class BatchExecutor {
     public BatchExecutor(ExchangeState state, SignatureVerifier verifier) {
         this.state = state;
         input = new InputBuffer(state.store);
+        prefetcher = new InputPrefetcher(state, input);
         events = new EventWriter(state);
         CommandResult result = new CommandResult();
         MarginCalculator margin = new MarginCalculator(state);
@@ -100,7 +102,10 @@ public final class BatchExecutor {
 
     private void executeInputs(int length) {
         shardId = 0;
-        for (int itemOffset = 0; itemOffset < length; ) {
+        for (int itemOffset = 0, prefetchedOffset = 0; itemOffset < length; ) {
+            if (itemOffset == prefetchedOffset) {
+                prefetchedOffset = prefetcher.prefetchInputs(itemOffset, length);
+            }
             int messageLength = MessageList.getMessageLength(input.bytes, itemOffset);
             executeInput(itemOffset + MessageList.LENGTH_BYTES, messageLength);
             itemOffset += MessageList.LENGTH_BYTES + messageLength;

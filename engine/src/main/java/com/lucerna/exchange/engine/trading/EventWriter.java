@@ -24,35 +24,29 @@ import com.lucerna.exchange.protocol.sbe.FundingEventEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.PriceEventEncoder;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
-import com.lucerna.exchange.protocol.sbe.Side;
-import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
-import java.nio.ByteOrder;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** Appends the events of the market and account streams, and the outputs for gateways. */
+/**
+ * Appends the events of the market and account streams, and the outputs for gateways. The five frequent messages are
+ * written at the generated encoders' offsets, under the one bounds check of their record; the others use the encoders.
+ */
 final class EventWriter {
-    // SBE's enums list their values in wire order.
-    private static final Side[] SIDES = Side.values();
-    private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
-    private static final OrderStatus[] STATUSES = OrderStatus.values();
+    private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
+    private static final int RESULT_HEADER = MessageFormat.packHeader(new ResultEncoder());
+    private static final int BOOK_EVENT_HEADER = MessageFormat.packHeader(new BookEventEncoder());
+    private static final int TRADE_EVENT_HEADER = MessageFormat.packHeader(new TradeEventEncoder());
+    private static final int ORDER_EVENT_HEADER = MessageFormat.packHeader(new OrderEventEncoder());
+    private static final int FILL_EVENT_HEADER = MessageFormat.packHeader(new FillEventEncoder());
 
     private final ExchangeState state;
     private final Table accountTable;
-    private final ResultEncoder result = new ResultEncoder();
-    private final BookEventEncoder bookEvent = new BookEventEncoder();
-    private final TradeEventEncoder tradeEvent = new TradeEventEncoder();
     private final PriceEventEncoder priceEvent = new PriceEventEncoder();
     private final FundingEventEncoder fundingEvent = new FundingEventEncoder();
-    private final OrderEventEncoder orderEvent = new OrderEventEncoder();
-    private final FillEventEncoder fillEvent = new FillEventEncoder();
     private final BalanceEventEncoder balanceEvent = new BalanceEventEncoder();
-    private final UnsafeBuffer clientOrderId = new UnsafeBuffer(0, 0);
     private OutputBuffer output = new OutputBuffer(0);
 
     EventWriter(ExchangeState state) {
@@ -70,50 +64,34 @@ final class EventWriter {
         return MessageWriter.beginMessage(encoder, output.getBuffer(), offset);
     }
 
-    private int appendMessage(int header, int length, int route, int key) {
-        int offset = output.appendRecord(route, key, Messages.HEADER_BYTES + length);
-        output.getBuffer().putInt(offset, header, ByteOrder.LITTLE_ENDIAN);
-        return offset + Messages.HEADER_BYTES;
-    }
-
     void emitResult(int shardId, int connectionId, long record) {
-        result.wrap(
-                        output.getBuffer(),
-                        appendMessage(
-                                MessageFormat.packHeader(result),
-                                ResultEncoder.BLOCK_LENGTH,
-                                OutputRecord.ROUTE_GATEWAY,
-                                shardId))
-                .sessionId(ResultRecord.SESSION_ID.get(record))
-                .connectionId(connectionId)
-                .sequence(ResultRecord.SEQUENCE.get(record))
-                .position(ResultRecord.POSITION.get(record))
-                .code(ResultCode.get((short) ResultRecord.CODE.get(record)))
-                .status(STATUSES[ResultRecord.STATUS.get(record)])
-                .orderId(ResultRecord.ORDER_ID.get(record))
-                .filledLots(ResultRecord.FILLED_LOTS.get(record))
-                .remainingLots(ResultRecord.REMAINING_LOTS.get(record))
-                .value(ResultRecord.VALUE.get(record));
+        int block = appendMessage(RESULT_HEADER, ResultEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_GATEWAY, shardId);
+        byte[] array = output.getArray();
+        putInt(array, block + ResultEncoder.sessionIdEncodingOffset(), ResultRecord.SESSION_ID.get(record));
+        putInt(array, block + ResultEncoder.connectionIdEncodingOffset(), connectionId);
+        putLong(array, block + ResultEncoder.sequenceEncodingOffset(), ResultRecord.SEQUENCE.get(record));
+        putLong(array, block + ResultEncoder.positionEncodingOffset(), ResultRecord.POSITION.get(record));
+        putByte(array, block + ResultEncoder.codeEncodingOffset(), ResultRecord.CODE.get(record));
+        putByte(array, block + ResultEncoder.statusEncodingOffset(), ResultRecord.STATUS.get(record));
+        putLong(array, block + ResultEncoder.orderIdEncodingOffset(), ResultRecord.ORDER_ID.get(record));
+        putLong(array, block + ResultEncoder.filledLotsEncodingOffset(), ResultRecord.FILLED_LOTS.get(record));
+        putLong(array, block + ResultEncoder.remainingLotsEncodingOffset(), ResultRecord.REMAINING_LOTS.get(record));
+        putLong(array, block + ResultEncoder.valueEncodingOffset(), ResultRecord.VALUE.get(record));
     }
 
     /** Returns the event's sequence number. */
     long emitBookEvent(Market market, BookAction action, long order, int priceTicks, int remainingLots) {
         long sequence = takeMarketSequence(market);
-        bookEvent
-                .wrap(
-                        output.getBuffer(),
-                        appendMessage(
-                                MessageFormat.packHeader(bookEvent),
-                                BookEventEncoder.BLOCK_LENGTH,
-                                OutputRecord.ROUTE_MARKET,
-                                market.id))
-                .sequence(sequence)
-                .marketId(market.id)
-                .action(action)
-                .side(SIDES[OrderRecord.getSide(order)])
-                .orderId(OrderRecord.ORDER_ID.get(order))
-                .priceTicks(priceTicks)
-                .remainingLots(remainingLots);
+        int block =
+                appendMessage(BOOK_EVENT_HEADER, BookEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_MARKET, market.id);
+        byte[] array = output.getArray();
+        putLong(array, block + BookEventEncoder.sequenceEncodingOffset(), sequence);
+        putShort(array, block + BookEventEncoder.marketIdEncodingOffset(), market.id);
+        putByte(array, block + BookEventEncoder.actionEncodingOffset(), action.value());
+        putByte(array, block + BookEventEncoder.sideEncodingOffset(), OrderRecord.getSide(order));
+        putLong(array, block + BookEventEncoder.orderIdEncodingOffset(), OrderRecord.ORDER_ID.get(order));
+        putLong(array, block + BookEventEncoder.priceTicksEncodingOffset(), priceTicks);
+        putLong(array, block + BookEventEncoder.remainingLotsEncodingOffset(), remainingLots);
         return sequence;
     }
 
@@ -121,24 +99,19 @@ final class EventWriter {
     void emitTradeEvent(Trade trade, FillKind kind, long makerOrderId, long takerOrderId, int makerRemainingLots) {
         trade.id = takeMarketSequence(trade.market);
         GlobalRecord.FILL_COUNT.add(state.global, 1);
-        tradeEvent
-                .wrap(
-                        output.getBuffer(),
-                        appendMessage(
-                                MessageFormat.packHeader(tradeEvent),
-                                TradeEventEncoder.BLOCK_LENGTH,
-                                OutputRecord.ROUTE_MARKET,
-                                trade.market.id))
-                .sequence(trade.id)
-                .marketId(trade.market.id)
-                .takerSide(SIDES[trade.takerSide])
-                .kind(kind)
-                .makerOrderId(makerOrderId)
-                .takerOrderId(takerOrderId)
-                .priceTicks(trade.priceTicks)
-                .lots(trade.lots)
-                .makerRemainingLots(makerRemainingLots)
-                .timeMs(state.getNowMs());
+        int block = appendMessage(
+                TRADE_EVENT_HEADER, TradeEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_MARKET, trade.market.id);
+        byte[] array = output.getArray();
+        putLong(array, block + TradeEventEncoder.sequenceEncodingOffset(), trade.id);
+        putShort(array, block + TradeEventEncoder.marketIdEncodingOffset(), trade.market.id);
+        putByte(array, block + TradeEventEncoder.takerSideEncodingOffset(), trade.takerSide);
+        putByte(array, block + TradeEventEncoder.kindEncodingOffset(), kind.value());
+        putLong(array, block + TradeEventEncoder.makerOrderIdEncodingOffset(), makerOrderId);
+        putLong(array, block + TradeEventEncoder.takerOrderIdEncodingOffset(), takerOrderId);
+        putLong(array, block + TradeEventEncoder.priceTicksEncodingOffset(), trade.priceTicks);
+        putLong(array, block + TradeEventEncoder.lotsEncodingOffset(), trade.lots);
+        putLong(array, block + TradeEventEncoder.makerRemainingLotsEncodingOffset(), makerRemainingLots);
+        putLong(array, block + TradeEventEncoder.timeMsEncodingOffset(), state.getNowMs());
     }
 
     void emitOrderEvent(long order, int status, OrderReason reason) {
@@ -146,56 +119,55 @@ final class EventWriter {
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
         int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
-        clientOrderId.wrap(id, idLength);
-        orderEvent
-                .wrap(
-                        output.getBuffer(),
-                        appendMessage(
-                                MessageFormat.packHeader(orderEvent),
-                                OrderEventEncoder.BLOCK_LENGTH + 1 + idLength,
-                                OutputRecord.ROUTE_ACCOUNT,
-                                accountId))
-                .sequence(takeAccountSequence(state.accounts.getAccount(accountId)))
-                .marketId(OrderRecord.MARKET_ID.get(order))
-                .side(SIDES[OrderRecord.unpackSide(attributes)])
-                .timeInForce(TIMES_IN_FORCE[OrderRecord.unpackTimeInForce(attributes)])
-                .status(STATUSES[status])
-                .reason(reason)
-                .orderId(OrderRecord.ORDER_ID.get(order))
-                .priceTicks(OrderRecord.PRICE_TICKS.get(order))
-                .quantityLots(OrderRecord.QUANTITY_LOTS.get(order))
-                .filledLots(OrderRecord.FILLED_LOTS.get(order))
-                .putClientOrderId(clientOrderId, 0, idLength);
-        output.getBuffer().putByte(orderEvent.offset() + OrderEventEncoder.flagsEncodingOffset(), (byte)
-                OrderRecord.unpackFlags(attributes));
+        long sequence = takeAccountSequence(state.accounts.getAccount(accountId));
+        int block = appendMessage(
+                ORDER_EVENT_HEADER,
+                OrderEventEncoder.BLOCK_LENGTH + 1 + idLength,
+                OutputRecord.ROUTE_ACCOUNT,
+                accountId);
+        byte[] array = output.getArray();
+        putLong(array, block + OrderEventEncoder.sequenceEncodingOffset(), sequence);
+        putShort(array, block + OrderEventEncoder.marketIdEncodingOffset(), OrderRecord.MARKET_ID.get(order));
+        putByte(array, block + OrderEventEncoder.sideEncodingOffset(), OrderRecord.unpackSide(attributes));
+        putByte(
+                array,
+                block + OrderEventEncoder.timeInForceEncodingOffset(),
+                OrderRecord.unpackTimeInForce(attributes));
+        putByte(array, block + OrderEventEncoder.flagsEncodingOffset(), OrderRecord.unpackFlags(attributes));
+        putByte(array, block + OrderEventEncoder.statusEncodingOffset(), status);
+        putByte(array, block + OrderEventEncoder.reasonEncodingOffset(), reason.value());
+        putLong(array, block + OrderEventEncoder.orderIdEncodingOffset(), OrderRecord.ORDER_ID.get(order));
+        putLong(array, block + OrderEventEncoder.priceTicksEncodingOffset(), OrderRecord.PRICE_TICKS.get(order));
+        putLong(array, block + OrderEventEncoder.quantityLotsEncodingOffset(), OrderRecord.QUANTITY_LOTS.get(order));
+        putLong(array, block + OrderEventEncoder.filledLotsEncodingOffset(), OrderRecord.FILLED_LOTS.get(order));
+        putByte(array, block + OrderEventEncoder.BLOCK_LENGTH, idLength);
+        if (idLength > 0) {
+            UnsafeApi.copyMemory(null, id, array, ARRAY_BASE + block + OrderEventEncoder.BLOCK_LENGTH + 1, idLength);
+        }
     }
 
     void emitFillEvent(Trade trade, long position, int side, FillKind kind, long orderId, long fee, long realizedPnl) {
         int accountId = PositionRecord.ACCOUNT_ID.get(position);
         long account = state.accounts.getAccount(accountId);
-        fillEvent
-                .wrap(
-                        output.getBuffer(),
-                        appendMessage(
-                                MessageFormat.packHeader(fillEvent),
-                                FillEventEncoder.BLOCK_LENGTH,
-                                OutputRecord.ROUTE_ACCOUNT,
-                                accountId))
-                .sequence(takeAccountSequence(account))
-                .accountId(accountId)
-                .marketId(trade.market.id)
-                .side(SIDES[side])
-                .kind(kind)
-                .tradeId(trade.id)
-                .orderId(orderId)
-                .priceTicks(trade.priceTicks)
-                .lots(trade.lots)
-                .fee(fee)
-                .realizedPnl(realizedPnl)
-                .positionLots(PositionRecord.LOTS.get(position))
-                .positionCost(PositionRecord.COST.get(position))
-                .cash(AccountRecord.CASH.get(account))
-                .timeMs(state.getNowMs());
+        long sequence = takeAccountSequence(account);
+        int block =
+                appendMessage(FILL_EVENT_HEADER, FillEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_ACCOUNT, accountId);
+        byte[] array = output.getArray();
+        putLong(array, block + FillEventEncoder.sequenceEncodingOffset(), sequence);
+        putInt(array, block + FillEventEncoder.accountIdEncodingOffset(), accountId);
+        putShort(array, block + FillEventEncoder.marketIdEncodingOffset(), trade.market.id);
+        putByte(array, block + FillEventEncoder.sideEncodingOffset(), side);
+        putByte(array, block + FillEventEncoder.kindEncodingOffset(), kind.value());
+        putLong(array, block + FillEventEncoder.tradeIdEncodingOffset(), trade.id);
+        putLong(array, block + FillEventEncoder.orderIdEncodingOffset(), orderId);
+        putLong(array, block + FillEventEncoder.priceTicksEncodingOffset(), trade.priceTicks);
+        putLong(array, block + FillEventEncoder.lotsEncodingOffset(), trade.lots);
+        putLong(array, block + FillEventEncoder.feeEncodingOffset(), fee);
+        putLong(array, block + FillEventEncoder.realizedPnlEncodingOffset(), realizedPnl);
+        putLong(array, block + FillEventEncoder.positionLotsEncodingOffset(), PositionRecord.LOTS.get(position));
+        putLong(array, block + FillEventEncoder.positionCostEncodingOffset(), PositionRecord.COST.get(position));
+        putLong(array, block + FillEventEncoder.cashEncodingOffset(), AccountRecord.CASH.get(account));
+        putLong(array, block + FillEventEncoder.timeMsEncodingOffset(), state.getNowMs());
     }
 
     void emitBalanceEvent(long account, int marketId, BalanceReason reason, long amount) {
@@ -225,6 +197,29 @@ final class EventWriter {
                 .ratePpb(ratePpb)
                 .indexPriceTicks(MarketRecord.INDEX_PRICE_TICKS.get(market.record))
                 .timeMs(state.getNowMs());
+    }
+
+    /** Appends a record with its message header, and returns the offset of the block, of which the caller writes all. */
+    private int appendMessage(int header, int length, int route, int key) {
+        int offset = output.appendRecord(route, key, Messages.HEADER_BYTES + length);
+        putInt(output.getArray(), offset, header);
+        return offset + Messages.HEADER_BYTES;
+    }
+
+    private static void putLong(byte[] array, int offset, long value) {
+        UnsafeApi.putLong(array, ARRAY_BASE + offset, value);
+    }
+
+    private static void putInt(byte[] array, int offset, int value) {
+        UnsafeApi.putInt(array, ARRAY_BASE + offset, value);
+    }
+
+    private static void putShort(byte[] array, int offset, int value) {
+        UnsafeApi.putShort(array, ARRAY_BASE + offset, (short) value);
+    }
+
+    private static void putByte(byte[] array, int offset, int value) {
+        UnsafeApi.putByte(array, ARRAY_BASE + offset, (byte) value);
     }
 
     private static long takeMarketSequence(Market market) {

@@ -16,7 +16,7 @@ final class FillOrKillCheck {
 
     private final ExchangeState state;
     private final MarginCalculator margin;
-    private final Trade trade = new Trade();
+    private final Trade trade;
     // For each party so far: its position, and the simulated changes of its lots and equity.
     private final long[] positions = new long[Matcher.MAX_STEP_COUNT + 1];
     private final int[] pendingLots = new int[positions.length];
@@ -25,6 +25,7 @@ final class FillOrKillCheck {
 
     FillOrKillCheck(ExchangeState state, MarginCalculator margin) {
         this.state = state;
+        trade = new Trade(state);
         this.margin = margin;
     }
 

@@ -14,8 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * buffer class, which the JIT compiler inlines.
  */
 final class InputBuffer {
-    /** Lets the prefetcher read a fixed block that the end of a malformed list cuts off. */
-    private static final int SLACK_BYTES = 128;
+    /** Lets the prefetcher read a block and a text that the end of a malformed list cuts off. */
+    private static final int SLACK_BYTES = 512;
 
     final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
 

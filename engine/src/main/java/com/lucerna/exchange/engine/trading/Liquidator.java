@@ -27,7 +27,7 @@ final class Liquidator {
     private final Matcher matcher;
     private final OrderRemover remover;
     private final EventWriter events;
-    private final Trade trade = new Trade();
+    private final Trade trade;
 
     // The order in progress. Equity and margin are exact, and are updated after each fill.
     private long account;
@@ -45,6 +45,7 @@ final class Liquidator {
             OrderRemover remover,
             EventWriter events) {
         this.state = state;
+        trade = new Trade(state);
         this.margin = margin;
         this.ledger = ledger;
         this.matcher = matcher;

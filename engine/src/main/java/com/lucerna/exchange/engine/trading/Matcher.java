@@ -25,7 +25,7 @@ final class Matcher {
     private final OrderRemover remover;
     private final EventWriter events;
     private final CommandResult result;
-    private final Trade trade = new Trade();
+    private final Trade trade;
     private final long[] counterpartyPositions = new long[MAX_STEP_COUNT];
     private int counterpartyCount;
     private int stepCount;
@@ -38,6 +38,7 @@ final class Matcher {
             EventWriter events,
             CommandResult result) {
         this.state = state;
+        trade = new Trade(state);
         this.margin = margin;
         this.ledger = ledger;
         this.remover = remover;

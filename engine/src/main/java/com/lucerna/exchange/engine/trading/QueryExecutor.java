@@ -36,13 +36,8 @@ public final class QueryExecutor {
 
     /** See {@link Engine#query}. */
     public int executeQuery(
-            int accountId,
-            int rulesVersion,
-            DirectBuffer query,
-            int offset,
-            int length,
-            MutableDirectBuffer target,
-            int targetOffset) {
+            int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer target, int targetOffset) {
+
         input.loadBytes(query, offset, length);
         reply.setTarget(target, targetOffset);
         MessageEncoderFlyweight encoder = switch (MessageFormat.classifyMessage(
@@ -59,7 +54,7 @@ public final class QueryExecutor {
                 summaries.describeMarkets(wrapDecoder(new MarketsQueryDecoder()).marketId());
             case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(wrapDecoder(new DepthQueryDecoder()));
             case BookQueryDecoder.TEMPLATE_ID -> bookQueries.listOrders(wrapDecoder(new BookQueryDecoder()));
-            case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange(rulesVersion);
+            case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
             default -> reply.writeError(ResultCode.MALFORMED);
         };
         return MessageWriter.getMessageLength(encoder);

@@ -99,12 +99,12 @@ final class SummaryQueries {
         return encoder;
     }
 
-    MessageEncoderFlyweight describeExchange(int rulesVersion) {
+    MessageEncoderFlyweight describeExchange() {
         long global = state.global;
         return reply.beginReply(new ExchangeReplyEncoder())
                 .position(GlobalRecord.POSITION.get(global))
                 .timeMs(state.getNowMs())
-                .rulesVersion(rulesVersion)
+                .rulesVersion(state.getRulesVersion())
                 .accountCount(accounts.getAccountCount())
                 .maxAccountId(accounts.getMaxAccountId())
                 .maxKeyId(state.sessions.getMaxKeyId())
