@@ -1,0 +1,191 @@
+package com.lucerna.exchange.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
+import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.settlement.ClusterRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades of real processes while two traders place orders. Every acknowledged order must be open exactly once. */
+class UpgradeTest {
+    private static final long EPOCH_LENGTH_MS = 2000;
+    /** The limits of a slow network, because the test may run eight operators on two cores. */
+    private static final String SETTINGS = "[operator]\nhandoff_timeout_ms = 500\nhandoff_max_lag_ms = 500\n";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static TestExchange exchange;
+    private static LocalCluster cluster;
+    private static Upgrade upgrade;
+
+    private List<RecordingTrader> traders = List.of();
+
+    @BeforeAll
+    static void startExchange() throws IOException {
+        exchange = new TestExchange(directory.resolve("exchange"), EPOCH_LENGTH_MS);
+        Files.writeString(
+                exchange.getDeployment().getSettingsFile(),
+                SETTINGS,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
+        cluster = exchange.start().getCluster();
+        upgrade = new Upgrade(cluster);
+    }
+
+    @AfterAll
+    static void stopExchange() {
+        exchange.close();
+    }
+
+    @BeforeEach
+    void startTraders() {
+        traders = List.of(
+                new RecordingTrader(exchange.connectNewTrader()), new RecordingTrader(exchange.connectNewTrader()));
+        traders.forEach(RecordingTrader::waitForAcceptance);
+    }
+
+    @AfterEach
+    void checkPromises() {
+        try {
+            traders.forEach(RecordingTrader::waitForAcceptance);
+            traders.forEach(RecordingTrader::checkPromises);
+        } finally {
+            traders.forEach(RecordingTrader::close);
+        }
+    }
+
+    @Test
+    void upgradesToFiveOperatorsAndBackAndTheOldClusterStaysRetired() {
+        int firstGeneration = upgrade.findActiveGeneration();
+        runUpgrade(5);
+        int lastGeneration = runUpgrade(3);
+        assertThat(cluster.listGenerations()).containsExactly(lastGeneration);
+
+        List<Node> oldOperators = Node.listOperators(exchange.getDeployment(), firstGeneration);
+        oldOperators.forEach(cluster::startNode);
+        try {
+            Waits.waitUntil("the old operators know that they are retired", TestExchange.TIMEOUT, () -> {
+                List<OperatorRole> roles = oldOperators.stream()
+                        .flatMap(node -> readReport(node).stream())
+                        .map(OperatorReport::role)
+                        .toList();
+                assertThat(roles).doesNotContain(OperatorRole.LEADER);
+                return roles.stream().filter(OperatorRole.RETIRED::equals).count() == oldOperators.size();
+            });
+        } finally {
+            oldOperators.forEach(cluster::killNode);
+        }
+        upgrade.restartGateways(JavaLauncher.forThisBuild());
+    }
+
+    @Test
+    void cancelledAndMissedHandoffsLeaveTheOldClusterActive() {
+        int blue = upgrade.findActiveGeneration();
+        waitUntilNothingIsAnnounced();
+        int green = upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
+                .generation();
+
+        long cancelledId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
+        assertThatThrownBy(() -> upgrade.retire(green)).hasMessageContaining("abort the handoff first");
+        assertThatThrownBy(() -> upgrade.retire(blue)).hasMessageContaining("is active");
+        upgrade.abort();
+        assertThat(upgrade.getAnnouncementState(cancelledId)).isEqualTo(ClusterRecord.State.ABORTED);
+
+        long handoffEpoch = readLeaderReport().epoch() + 2;
+        long missedId = upgrade.announce(green, handoffEpoch);
+        Waits.waitUntil(
+                "the handoff to an absent cluster is aborted",
+                TestExchange.TIMEOUT,
+                () -> upgrade.getAnnouncementState(missedId) == ClusterRecord.State.ABORTED);
+        Waits.waitUntil(
+                "the old cluster registers the handoff epoch",
+                TestExchange.TIMEOUT,
+                () -> readLeaderReport().snapshots().registeredEpoch() >= handoffEpoch);
+        assertThat(upgrade.findActiveGeneration()).isEqualTo(blue);
+        upgrade.retire(green);
+    }
+
+    @Test
+    void divergentOperatorIsOutvotedAndHeals() {
+        Node divergent = cluster.waitForLeader();
+        cluster.killNode(divergent);
+        cluster.setLauncher(divergent, DivergentOperator.createLauncher(1));
+        exchange.waitUntilRecovered();
+        // A planned stop hands leadership over, possibly to the divergent operator.
+        cluster.stopNodes(List.of(cluster.waitForLeader()));
+        exchange.waitUntilRecovered();
+        try (ExchangeClient seller = exchange.connectNewTrader()) {
+            long cashBefore = seller.getAccount().cash();
+            var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS + 1, 1);
+            try (ExchangeClient buyer = exchange.connectNewTrader()) {
+                assertThat(buyer.execute(new Commands().placeOrder(order)).isOk())
+                        .isTrue();
+                order.setLimit(TestExchange.MARKET_ID, Side.SELL, TestExchange.PRICE_TICKS + 1, 1);
+                assertThat(seller.execute(new Commands().placeOrder(order)).isOk())
+                        .isTrue();
+            }
+            assertThat(seller.getAccount().cash()).isLessThan(cashBefore);
+        }
+        Waits.waitUntil(
+                "the outvoted operator follows again",
+                TestExchange.TIMEOUT,
+                () -> readReport(divergent)
+                        .filter(report ->
+                                report.execution().divergenceCount() > 0 && report.role() != OperatorRole.RECOVERING)
+                        .isPresent());
+        assertThat(exchange.getDeployment().getSnapshotDirectory(divergent.getName()))
+                .isDirectoryContaining("glob:**divergence*");
+    }
+
+    private static int runUpgrade(int operatorCount) {
+        return new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), System.out::println)
+                .upgradeOperators(operatorCount, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+    }
+
+    private static void waitUntilNothingIsAnnounced() {
+        Waits.waitUntil(
+                "no announcement is pending",
+                TestExchange.TIMEOUT,
+                () -> upgrade.findPendingAnnouncement().isEmpty());
+    }
+
+    private static OperatorReport readLeaderReport() {
+        return Waits.waitForValue(
+                "the leader answers",
+                TestExchange.TIMEOUT,
+                () -> cluster.findLeader().flatMap(UpgradeTest::readReport));
+    }
+
+    private static Optional<OperatorReport> readReport(Node node) {
+        return cluster.getStatusClient().readStatus(node).map(status -> OperatorReport.fromJson(status.toString()));
+    }
+}
