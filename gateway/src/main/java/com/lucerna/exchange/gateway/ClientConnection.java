@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +38,9 @@ final class ClientConnection implements FeedSink {
 
     // ClientOutput
     long lastSendNs;
-    long flushDeadlineNs;
-    boolean hasUnflushedOutput;
-    boolean isInUrgentQueue;
-    boolean isInDeferredQueue;
+    boolean isInAnswerQueue;
+    final FlushQueue.Entry promptEntry = new FlushQueue.Entry(this);
+    final FlushQueue.Entry lazyEntry = new FlushQueue.Entry(this);
 
     // SessionService
     byte @Nullable [] challenge;
@@ -106,6 +106,11 @@ final class ClientConnection implements FeedSink {
     @Override
     public void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence) {
         output.sendSubscriptionReply(this, feed, feed == FeedKind.ACCOUNT ? 0 : key, status, nextSequence);
+    }
+
+    @Override
+    public long getPhase() {
+        return Hashing.hash(sessionId) * (long) Integer.MAX_VALUE;
     }
 
     @Override

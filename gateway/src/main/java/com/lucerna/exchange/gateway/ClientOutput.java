@@ -1,11 +1,15 @@
 package com.lucerna.exchange.gateway;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
@@ -17,17 +21,23 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * Encodes frames for clients and schedules the flushes. An answer is flushed in the same duty cycle. An event waits for
- * the connection's next answer or a short delay, which saves most of the socket writes of a busy stream.
+ * Encodes frames for clients and schedules the flushes. A socket write is most of a shard's cost, so only an answer is
+ * flushed at once. An event goes with the connection's next answer, or after a delay when the shard has nothing else
+ * to do (journal/gateway-flushes.md).
  */
 final class ClientOutput {
-    private static final long EVENT_DELAY_NS = MICROSECONDS.toNanos(1_000);
-    private static final long OVERDUE_NS = MICROSECONDS.toNanos(1_000);
+    /** For market events, fills and balances, on which a trader acts. */
+    private static final long PROMPT_DELAY_NS = MICROSECONDS.toNanos(1_000);
 
-    // A flush is a system call, so these bound the time until the next poll of the network.
-    private static final int MAX_URGENT_FLUSHES = 32;
-    private static final int MAX_DEFERRED_FLUSHES = 2;
-    private static final int MAX_OVERDUE_FLUSHES = 32;
+    private static final long MAX_PROMPT_DELAY_NS = MICROSECONDS.toNanos(2_500);
+
+    /** For order events, which mostly repeat a result, and for conflated depth and heartbeats. */
+    private static final long LAZY_DELAY_NS = MILLISECONDS.toNanos(10);
+
+    private static final long MAX_LAZY_DELAY_NS = MILLISECONDS.toNanos(30);
+
+    /** Bounds the time until the next poll of the network. */
+    private static final int MAX_ANSWER_FLUSHES = 8;
 
     private static final int MAX_TEXT_LENGTH = 254;
 
@@ -35,8 +45,9 @@ final class ClientOutput {
     private final ShardMetrics metrics;
     private final Consumer<ClientConnection> afterFlush;
     private final MessageWriter writer = new MessageWriter();
-    private final ArrayDeque<ClientConnection> urgentQueue = new ArrayDeque<>();
-    private final ArrayDeque<ClientConnection> deferredQueue = new ArrayDeque<>();
+    private final ArrayDeque<ClientConnection> answerQueue = new ArrayDeque<>();
+    private final FlushQueue promptQueue = new FlushQueue(PROMPT_DELAY_NS, MAX_PROMPT_DELAY_NS, this::flushClient);
+    private final FlushQueue lazyQueue = new FlushQueue(LAZY_DELAY_NS, MAX_LAZY_DELAY_NS, this::flushClient);
     private final RefusedEncoder refusedEncoder = new RefusedEncoder();
     private final SubscriptionReplyEncoder subscriptionReplyEncoder = new SubscriptionReplyEncoder();
 
@@ -57,30 +68,26 @@ final class ClientOutput {
 
     void send(ClientConnection client, DirectBuffer buffer, int offset, int length) {
         client.link.send(buffer, offset, length);
-        client.hasUnflushedOutput = true;
-        if (!client.isInUrgentQueue) {
-            client.isInUrgentQueue = true;
-            urgentQueue.add(client);
+        if (!client.isInAnswerQueue) {
+            client.isInAnswerQueue = true;
+            answerQueue.add(client);
         }
     }
 
-    /** As {@link #send(ClientConnection, MessageEncoderFlyweight)}, with the priority of an event. */
-    void sendDeferred(ClientConnection client, MessageEncoderFlyweight encoder) {
-        sendDeferred(client, writer.getBuffer(), 0, MessageWriter.getMessageLength(encoder));
+    /** As {@link #send(ClientConnection, MessageEncoderFlyweight)}, with the lowest priority. */
+    void sendLazily(ClientConnection client, MessageEncoderFlyweight encoder) {
+        client.link.send(writer.getBuffer(), 0, MessageWriter.getMessageLength(encoder));
+        lazyQueue.add(client.lazyEntry, clock.nanoTime());
     }
 
     void sendEvent(ClientConnection client, DirectBuffer buffer, int offset, int length) {
         metrics.events.increment();
-        sendDeferred(client, buffer, offset, length);
-    }
-
-    private void sendDeferred(ClientConnection client, DirectBuffer buffer, int offset, int length) {
         client.link.send(buffer, offset, length);
-        client.hasUnflushedOutput = true;
-        if (!client.isInDeferredQueue) {
-            client.isInDeferredQueue = true;
-            client.flushDeadlineNs = clock.nanoTime() + EVENT_DELAY_NS;
-            deferredQueue.add(client);
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == OrderEventDecoder.TEMPLATE_ID || templateId == DepthReplyDecoder.TEMPLATE_ID) {
+            lazyQueue.add(client.lazyEntry, clock.nanoTime());
+        } else {
+            promptQueue.add(client.promptEntry, clock.nanoTime());
         }
     }
 
@@ -100,13 +107,14 @@ final class ClientOutput {
         if (status == SubscriptionStatus.GAP) {
             metrics.streamGaps.increment();
         }
-        sendDeferred(
+        sendLazily(
                 client,
                 begin(subscriptionReplyEncoder)
                         .feed(feed)
                         .marketId(marketId)
                         .status(status)
                         .nextSequence(nextSequence));
+        promptQueue.add(client.promptEntry, clock.nanoTime());
     }
 
     void sendClosing(ClientConnection client, CloseReason reason, String message) {
@@ -118,38 +126,32 @@ final class ClientOutput {
                         .message(message.substring(0, Math.min(message.length(), MAX_TEXT_LENGTH))));
     }
 
-    /** Flushes connections with answers, then some whose events are due, and returns the amount of work done. */
-    int flush(long nowNs) {
-        int workCount = 0;
-        while (workCount < MAX_URGENT_FLUSHES && !urgentQueue.isEmpty()) {
-            ClientConnection client = urgentQueue.removeFirst();
-            client.isInUrgentQueue = false;
-            flushClient(client, nowNs);
-            workCount++;
+    /** Flushes some connections that have answers, and returns their count. */
+    int flushAnswers() {
+        int flushCount = 0;
+        for (; flushCount < MAX_ANSWER_FLUSHES && !answerQueue.isEmpty(); flushCount++) {
+            ClientConnection client = answerQueue.removeFirst();
+            client.isInAnswerQueue = false;
+            flushClient(client);
         }
-        int deferredCount = 0;
-        while (!deferredQueue.isEmpty()) {
-            long latenessNs = nowNs - deferredQueue.getFirst().flushDeadlineNs;
-            if (latenessNs < 0
-                    || deferredCount >= (latenessNs < OVERDUE_NS ? MAX_DEFERRED_FLUSHES : MAX_OVERDUE_FLUSHES)) {
-                break;
-            }
-            ClientConnection client = deferredQueue.removeFirst();
-            client.isInDeferredQueue = false;
-            deferredCount += flushClient(client, nowNs) ? 1 : 0;
-        }
-        return workCount + deferredCount;
+        return flushCount;
     }
 
-    private boolean flushClient(ClientConnection client, long nowNs) {
-        if (!client.hasUnflushedOutput || client.state == ClientConnection.State.CLOSED) {
-            return false;
+    /** Flushes some connections whose events are due, and returns their count. */
+    int flushEvents(boolean isIdle) {
+        int flushCount = promptQueue.flushDue(clock.nanoTime(), isIdle);
+        return flushCount + lazyQueue.flushDue(clock.nanoTime(), isIdle && flushCount == 0);
+    }
+
+    private void flushClient(ClientConnection client) {
+        if (client.state == ClientConnection.State.CLOSED) {
+            return;
         }
-        client.hasUnflushedOutput = false;
-        client.lastSendNs = nowNs;
+        client.promptEntry.markFlushed();
+        client.lazyEntry.markFlushed();
+        client.lastSendNs = clock.nanoTime();
         client.link.flush();
         metrics.clientFlushes.increment();
         afterFlush.accept(client);
-        return true;
     }
 }

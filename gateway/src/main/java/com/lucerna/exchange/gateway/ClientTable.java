@@ -201,7 +201,7 @@ final class ClientTable {
             client.isToldToMove = true;
             output.send(client, output.begin(new DrainingEncoder()));
         } else if (nowNs - client.lastSendNs >= HEARTBEAT_INTERVAL_NS) {
-            output.sendDeferred(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
+            output.sendLazily(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
         }
         sweptQueueBytes += checkQueue(client);
     }

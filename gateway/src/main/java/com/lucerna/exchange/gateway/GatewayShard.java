@@ -110,13 +110,15 @@ public final class GatewayShard implements Agent {
         clock.update(nowNs);
         int workCount = network.poll();
         workCount += sender.poll(nowNs);
-        workCount += output.flush(nowNs);
-        workCount += feeds.poll(nowNs);
-        if (nowNs - nextTickNs >= 0) {
+        workCount += output.flushAnswers();
+        // Timers wait for an idle duty cycle, but for no longer than one more interval.
+        if (nowNs - nextTickNs >= (workCount == 0 ? 0 : TICK_INTERVAL_NS)) {
             nextTickNs = nowNs + TICK_INTERVAL_NS;
             pollTimers(nowNs);
-            workCount += sender.poll(nowNs) + output.flush(nowNs) + feeds.poll(nowNs);
+            workCount += sender.poll(nowNs) + output.flushAnswers();
         }
+        feeds.flush();
+        workCount += output.flushEvents(/* isIdle= */ workCount == 0);
         if (workCount > 0) {
             metrics.dutyCycleNs.recordValue(systemClock.nanoTime() - nowNs);
         }

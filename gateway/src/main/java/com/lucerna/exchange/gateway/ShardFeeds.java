@@ -56,8 +56,11 @@ final class ShardFeeds {
         return relayedFeeds == null ? operatorFeeds : relayedFeeds;
     }
 
-    int poll(long nowNs) {
-        return operatorFeeds.poll(nowNs) + (relayedFeeds == null ? 0 : relayedFeeds.poll(nowNs));
+    void flush() {
+        operatorFeeds.flush();
+        if (relayedFeeds != null) {
+            relayedFeeds.flush();
+        }
     }
 
     void pollTimers(long nowNs) {

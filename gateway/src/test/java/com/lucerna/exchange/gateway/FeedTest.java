@@ -112,13 +112,13 @@ class FeedTest {
         }
         blocked.link.unreadBytes = 0;
         fixture.advance(1_000);
-        assertThat(fast.takeReceived()).hasSizeBetween(20, 24).endsWith("depth 200 bids 99 asks 101");
+        assertThat(fast.takeReceived()).hasSizeBetween(21, 23).endsWith("depth 200 bids 99 asks 101");
         assertThat(slow.takeReceived()).hasSizeBetween(5, 7).endsWith("depth 200 bids 99 98 asks 101 102");
         assertThat(blocked.takeReceived()).containsExactly("DEPTH ACTIVE 0", "depth 200 bids 99 asks 101");
         assertThat(fixture.operators.stream()
                         .mapToInt(operator -> operator.feedPort.depthQueryCount)
                         .sum())
-                .isBetween(29, 32);
+                .isBetween(59, 63);
     }
 
     @Test
@@ -127,13 +127,16 @@ class FeedTest {
                 .mapToObj(index -> fixture.logIn(index, 0))
                 .toList();
         clients.forEach(client -> client.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 500));
+        fixture.advance(100);
+        clients.forEach(TestClient::takeReceived);
+        fixture.publishThrough(1);
         long servedCount = 0;
-        for (int step = 0; step < 50; step++) {
-            fixture.advance(1);
+        for (int step = 0; step < 40; step++) {
+            fixture.advance(25);
             long newCount = clients.stream()
-                    .filter(client -> client.takeReceived().contains("depth 0 bids 99 asks 101"))
+                    .filter(client -> client.takeReceived().contains("depth 1 bids 99 asks 101"))
                     .count();
-            assertThat(newCount).isLessThanOrEqualTo(40);
+            assertThat(newCount).isLessThanOrEqualTo(25);
             servedCount += newCount;
         }
         assertThat(servedCount).isEqualTo(200);

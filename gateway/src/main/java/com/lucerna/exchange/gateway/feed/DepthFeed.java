@@ -1,6 +1,5 @@
 package com.lucerna.exchange.gateway.feed;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,7 +9,7 @@ import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
-import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -19,17 +18,14 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The conflated feed. Each market is queried once per round, however many subscribe to it, and the snapshot is fanned
- * out at a bounded pace, so that thousands of socket writes never stand between a result and its client.
+ * The conflated feed. Each market is queried twice per interval, however many subscribe to it. Each sink is served at
+ * its own phase of the interval, so the socket writes are spread evenly and one write carries all of a sink's markets.
  */
 final class DepthFeed {
     private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(20);
     private static final long QUERY_TIMEOUT_NS = SECONDS.toNanos(1);
-    private static final long MAX_SEND_SPACING_NS = MICROSECONDS.toNanos(50);
-    private static final int MAX_SENDS_PER_DUTY_CYCLE = 32;
-
-    /** The fan-out may run this many times faster than the subscriptions need on average. */
-    private static final int PACE_FACTOR = 3;
+    private static final int QUERIES_PER_INTERVAL = 2;
+    private static final int MAX_SUBSCRIBERS_PER_POLL = 512;
 
     /** A subscriber with more queued than this skips snapshots until it has read them. */
     private static final long CONFLATION_THRESHOLD_BYTES = 64 << 10;
@@ -39,7 +35,7 @@ final class DepthFeed {
         final int levelCount;
         final long intervalNs;
         long sentSequence = -1;
-        long sentRoundNs;
+        long dueNs;
 
         Subscriber(FeedSink sink, Market market, int levelCount, long intervalNs) {
             super(sink);
@@ -48,16 +44,23 @@ final class DepthFeed {
             this.intervalNs = intervalNs;
         }
 
-        double getSendsPerNs() {
-            return 1.0 / (double) intervalNs;
+        long getQueryIntervalNs() {
+            return Math.max(intervalNs / QUERIES_PER_INTERVAL, MIN_INTERVAL_NS);
+        }
+
+        void scheduleAfter(long nowNs) {
+            dueNs = nowNs + intervalNs - Math.floorMod(nowNs - Math.floorMod(sink.getPhase(), intervalNs), intervalNs);
+            schedule.add(this);
         }
 
         @Override
         void remove() {
-            sendsPerNs -= getSendsPerNs();
             market.subscribers.remove(this);
             if (market.subscribers.getSize() == 0) {
                 marketsById.remove(market.marketId);
+            }
+            if (--subscriberCount < schedule.size() / 2) {
+                schedule.removeIf(subscriber -> subscriber.listIndex < 0);
             }
         }
     }
@@ -66,15 +69,12 @@ final class DepthFeed {
         final int marketId;
         final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
         final DepthSnapshot snapshot = new DepthSnapshot();
-        long intervalNs;
-        long roundNs;
-        long nextRoundNs;
-        long queryId;
+        boolean hasNewDemand;
+        long queryIntervalNs;
         int queryLevelCount;
-        boolean isQueued;
-
-        /** The fan-out runs downward, so a removal never moves an unserved subscriber behind it. */
-        int remainingCount;
+        long queryId;
+        long queryTimeNs;
+        long nextQueryNs;
 
         Market(int marketId) {
             this.marketId = marketId;
@@ -84,19 +84,21 @@ final class DepthFeed {
     private final FeedChannel channel;
     private final RandomGenerator random;
     private final Int2ObjectHashMap<Market> marketsById = new Int2ObjectHashMap<>();
-    private final ArrayDeque<Market> fanOutQueue = new ArrayDeque<>();
+
+    /** Holds every subscriber, and at most as many cancelled ones. */
+    private final PriorityQueue<Subscriber> schedule =
+            new PriorityQueue<>((first, second) -> Long.signum(first.dueNs - second.dueNs));
+
     private final MutableDirectBuffer scratchBuffer = new ExpandableArrayBuffer();
     private final DepthQueryEncoder queryEncoder = new DepthQueryEncoder();
     private final byte[] query = new byte[Messages.HEADER_BYTES + DepthQueryEncoder.BLOCK_LENGTH];
     private final UnsafeBuffer queryBuffer = new UnsafeBuffer(query);
-    private double sendsPerNs;
-    private long nextSendNs;
+    private int subscriberCount;
     private long queryCount;
 
-    DepthFeed(FeedChannel channel, RandomGenerator random, long nowNs) {
+    DepthFeed(FeedChannel channel, RandomGenerator random) {
         this.channel = channel;
         this.random = random;
-        nextSendNs = nowNs;
     }
 
     /** The ids of this feed's queries are negative, with the market id in their low 16 bits. */
@@ -109,18 +111,19 @@ final class DepthFeed {
         var subscriber =
                 new Subscriber(sink, market, levelCount, Math.max(MILLISECONDS.toNanos(intervalMs), MIN_INTERVAL_NS));
         market.subscribers.add(subscriber);
-        sendsPerNs += subscriber.getSendsPerNs();
+        subscriberCount++;
+        subscriber.scheduleAfter(nowNs);
         sink.sendSubscriptionReply(FeedKind.DEPTH, marketId, SubscriptionStatus.ACTIVE, 0);
-        if (!sendSnapshot(subscriber) || subscriber.intervalNs < market.intervalNs) {
-            market.nextRoundNs = market.queryId == 0 ? nowNs : market.nextRoundNs;
+        if (!sendSnapshot(subscriber) || subscriber.getQueryIntervalNs() < market.queryIntervalNs) {
+            market.hasNewDemand = true;
         }
         return subscriber;
     }
 
-    void pollTimers(long nowNs) {
+    void sendDueQueries(long nowNs) {
         for (Market market : marketsById.values()) {
-            if (nowNs - market.nextRoundNs >= 0 && !market.isQueued) {
-                startRound(market, nowNs);
+            if ((market.hasNewDemand && market.queryId == 0) || nowNs - market.nextQueryNs >= 0) {
+                sendQuery(market, nowNs);
             }
         }
     }
@@ -128,21 +131,22 @@ final class DepthFeed {
     void onChannelOpen(long nowNs) {
         for (Market market : marketsById.values()) {
             if (market.queryId != 0) {
-                market.nextRoundNs = nowNs;
+                market.nextQueryNs = nowNs;
             }
         }
     }
 
-    private void startRound(Market market, long nowNs) {
-        market.intervalNs = Long.MAX_VALUE;
+    private void sendQuery(Market market, long nowNs) {
+        market.hasNewDemand = false;
+        market.queryIntervalNs = Long.MAX_VALUE;
         market.queryLevelCount = 0;
         for (int index = 0; index < market.subscribers.getSize(); index++) {
             Subscriber subscriber = market.subscribers.get(index);
-            market.intervalNs = Math.min(market.intervalNs, subscriber.intervalNs);
+            market.queryIntervalNs = Math.min(market.queryIntervalNs, subscriber.getQueryIntervalNs());
             market.queryLevelCount = Math.max(market.queryLevelCount, subscriber.levelCount);
         }
-        market.roundNs = nowNs;
-        market.nextRoundNs = nowNs + QUERY_TIMEOUT_NS;
+        market.queryTimeNs = nowNs;
+        market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
         market.queryId = Long.MIN_VALUE | ++queryCount << Short.SIZE | market.marketId;
         MessageWriter.beginMessage(queryEncoder, queryBuffer, 0)
                 .marketId(market.marketId)
@@ -157,18 +161,26 @@ final class DepthFeed {
         }
         market.queryId = 0;
         if (length == 0) {
-            market.nextRoundNs = market.roundNs + MIN_INTERVAL_NS;
+            market.nextQueryNs = market.queryTimeNs + MIN_INTERVAL_NS;
         } else if (Messages.getTemplateId(buffer, offset) != DepthReplyDecoder.TEMPLATE_ID) {
             rejectSubscribers(market);
         } else {
-            // A random first interval spreads the rounds of markets that were subscribed together.
-            boolean isFirstRound = market.snapshot.getSequence() < 0;
-            market.nextRoundNs =
-                    market.roundNs + (isFirstRound ? random.nextLong(market.intervalNs) : market.intervalNs);
+            boolean isDeeper = market.queryLevelCount > market.snapshot.getRequestedLevelCount();
+            // A random first interval spreads the queries of markets that were subscribed together.
+            market.nextQueryNs =
+                    market.queryTimeNs + (isDeeper ? random.nextLong(market.queryIntervalNs) : market.queryIntervalNs);
             market.snapshot.update(buffer, offset, length, market.queryLevelCount);
-            market.remainingCount = market.subscribers.getSize();
-            market.isQueued = true;
-            fanOutQueue.add(market);
+            if (isDeeper) {
+                sendFirstSnapshots(market);
+            }
+        }
+    }
+
+    private void sendFirstSnapshots(Market market) {
+        for (int index = 0; index < market.subscribers.getSize(); index++) {
+            if (market.subscribers.get(index).sentSequence < 0) {
+                sendSnapshot(market.subscribers.get(index));
+            }
         }
     }
 
@@ -180,43 +192,29 @@ final class DepthFeed {
         }
     }
 
-    /** Sends the snapshots that the pace allows, and returns their count. */
-    int fanOut(long nowNs) {
-        if (fanOutQueue.isEmpty()) {
-            nextSendNs = nowNs;
-            return 0;
-        }
-        long spacingNs = Math.min(MAX_SEND_SPACING_NS, (long) (1 / (PACE_FACTOR * Math.abs(sendsPerNs))));
-        long earliestSendNs = nowNs - spacingNs * MAX_SENDS_PER_DUTY_CYCLE;
-        nextSendNs = nextSendNs - earliestSendNs < 0 ? earliestSendNs : nextSendNs;
-        int sendCount = 0;
-        while (nowNs - nextSendNs >= 0 && sendCount < MAX_SENDS_PER_DUTY_CYCLE && !fanOutQueue.isEmpty()) {
-            Market market = fanOutQueue.getFirst();
-            market.remainingCount = Math.min(market.remainingCount, market.subscribers.getSize());
-            if (market.remainingCount == 0) {
-                market.isQueued = false;
-                fanOutQueue.removeFirst();
-            } else if (sendSnapshot(market.subscribers.get(--market.remainingCount))) {
-                nextSendNs += spacingNs;
-                sendCount++;
+    void sendDueSnapshots(long nowNs) {
+        for (int count = 0; count < MAX_SUBSCRIBERS_PER_POLL; count++) {
+            Subscriber subscriber = schedule.peek();
+            if (subscriber == null || subscriber.dueNs - nowNs > 0) {
+                return;
+            }
+            schedule.remove();
+            if (subscriber.listIndex >= 0) {
+                sendSnapshot(subscriber);
+                subscriber.scheduleAfter(nowNs);
             }
         }
-        return sendCount;
     }
 
     private boolean sendSnapshot(Subscriber subscriber) {
-        Market market = subscriber.market;
-        boolean isDue = subscriber.sentSequence < 0
-                || market.roundNs - subscriber.sentRoundNs >= subscriber.intervalNs - market.intervalNs / 2;
-        if (!isDue
-                || market.snapshot.getSequence() <= subscriber.sentSequence
-                || market.snapshot.getRequestedLevelCount() < subscriber.levelCount
+        DepthSnapshot snapshot = subscriber.market.snapshot;
+        if (snapshot.getSequence() <= subscriber.sentSequence
+                || snapshot.getRequestedLevelCount() < subscriber.levelCount
                 || subscriber.sink.getQueuedBytes() > CONFLATION_THRESHOLD_BYTES) {
             return false;
         }
-        subscriber.sentSequence = market.snapshot.getSequence();
-        subscriber.sentRoundNs = market.roundNs;
-        subscriber.sink.sendEvent(scratchBuffer, 0, market.snapshot.copyLevels(subscriber.levelCount, scratchBuffer));
+        subscriber.sentSequence = snapshot.getSequence();
+        subscriber.sink.sendEvent(scratchBuffer, 0, snapshot.copyLevels(subscriber.levelCount, scratchBuffer));
         return true;
     }
 }

@@ -12,4 +12,9 @@ public interface FeedSink {
     void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence);
 
     long getQueuedBytes();
+
+    /** Returns a constant that places this sink within the interval of a periodic feed. */
+    default long getPhase() {
+        return 0;
+    }
 }

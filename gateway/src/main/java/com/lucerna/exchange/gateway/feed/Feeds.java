@@ -62,7 +62,7 @@ public final class Feeds {
         this.cluster = cluster;
         this.queryListener = queryListener;
         nextSelectionNs = context.clock().nanoTime();
-        depth = new DepthFeed(bulkChannel, random, nextSelectionNs);
+        depth = new DepthFeed(bulkChannel, random);
     }
 
     /** Subscribes to a market or account stream from {@code fromSequence}, or from its next event if that is 0. */
@@ -90,11 +90,9 @@ public final class Feeds {
         bulkChannel.sendQuery(queryId, query);
     }
 
-    /** Continues the paced fan-out, flushes both links, and returns the amount of work done. */
-    public int poll(long nowNs) {
+    public void flush() {
         liveChannel.flush();
         bulkChannel.flush();
-        return depth.fanOut(nowNs);
     }
 
     boolean isWorking(long nowNs) {
@@ -102,6 +100,7 @@ public final class Feeds {
     }
 
     public void pollTimers(long nowNs) {
+        depth.sendDueSnapshots(nowNs);
         if (nowNs - nextSelectionNs < 0) {
             return;
         }
@@ -119,7 +118,7 @@ public final class Feeds {
         }
         liveChannel.pollTimers(nowNs);
         bulkChannel.pollTimers(nowNs);
-        depth.pollTimers(nowNs);
+        depth.sendDueQueries(nowNs);
         fills.reportProgress();
     }
 
