@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record MarketPlan(Workload.Market market, int marketId, long tickValue) {
     public static final long CASH_UNITS_PER_QUOTE = 1_000_000;
-    static final int TAKER_FEE_PPM = 450;
+    public static final int TAKER_FEE_PPM = 450;
 
     private static final int MAKER_FEE_PPM = 150;
     /** Wide enough for a sweep through the whole preloaded book, and for orders priced from a stale book. */
@@ -23,6 +23,14 @@ public record MarketPlan(Workload.Market market, int marketId, long tickValue) {
     private static final int MAX_FUNDING_RATE_PPM = 50_000;
     private static final long MAX_POSITION_VALUE = 1L << 53;
     private static final int PRICE_HEADROOM_FACTOR = 4;
+
+    /** How a market appears to users. {@code lotSizeNanos} divides 10^12. */
+    public record Listing(String symbol, long lotSizeNanos) {}
+
+    /** Returns a listing in which one lot is one contract. */
+    public Listing getDefaultListing() {
+        return new Listing("M" + marketId + "USDT", 1_000_000_000);
+    }
 
     static MarketPlan createPlan(Workload.Market market, int marketId) {
         long tickValue = Math.round(market.lotValue() * CASH_UNITS_PER_QUOTE / market.startPriceTicks());
@@ -52,17 +60,17 @@ public record MarketPlan(Workload.Market market, int marketId, long tickValue) {
     }
 
     /** Returns the cash units that {@code lots} are worth at the start price. */
-    long computeStartNotional(long lots) {
+    public long computeStartNotional(long lots) {
         return Math.abs(lots) * market.startPriceTicks() * tickValue;
     }
 
     /** Returns the listing. The mark equals the oracle price, and funding settles only at a funding event. */
-    public MarketParameters createParameters(long indexTimeoutMs) {
+    public MarketParameters createParameters(Listing listing, long indexTimeoutMs) {
         return new MarketParameters(
                 marketId,
-                "M" + marketId + "-PERP",
-                /* tickSizeNanos= */ tickValue * 1_000,
-                /* lotSizeNanos= */ 1_000_000_000L,
+                listing.symbol(),
+                /* tickSizeNanos= */ Math.multiplyExact(tickValue, 1_000_000_000_000L / listing.lotSizeNanos()),
+                listing.lotSizeNanos(),
                 MAKER_FEE_PPM,
                 TAKER_FEE_PPM,
                 PRICE_BAND_PPM,

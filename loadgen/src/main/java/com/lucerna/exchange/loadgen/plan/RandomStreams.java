@@ -24,7 +24,9 @@ public record RandomStreams(long seed) {
     }
 
     public SplittableRandom createStream(Purpose purpose, long index) {
-        long purposeSeed = new SplittableRandom(new SplittableRandom(seed).nextLong() + purpose.name().hashCode()).nextLong();
+        long purposeSeed = new SplittableRandom(
+                        new SplittableRandom(seed).nextLong() + purpose.name().hashCode())
+                .nextLong();
         return new SplittableRandom(new SplittableRandom(purposeSeed + index).nextLong());
     }
 

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 
 /** The ids, funds and division of work of one run. Immutable. */
 public final class RunPlan {
+    public static final int MAX_PRICE_SOURCE_COUNT = 3;
+
     private static final int AMPLE_BASE_ORDER_COUNT = 500;
     /** The share of an order's notional that covers adverse prices, on top of its initial margin. */
     private static final double AMPLE_LOSS_SHARE = 0.3;
@@ -109,13 +111,18 @@ public final class RunPlan {
         return offsets.keyId() + 1 + clientIndex;
     }
 
-    public int getOracleKeyId() {
-        return getKeyId(roles.getAccountCount());
+    /** Returns the account, with no funds, of the read-only keys and the price sources. */
+    public int getReaderAccountId() {
+        return getAccountId(roles.getAccountCount());
+    }
+
+    public int getOracleKeyId(int sourceIndex) {
+        return getKeyId(roles.getAccountCount() + sourceIndex);
     }
 
     /** Returns the key that reads the insurance fund's account. */
     public int getInsuranceKeyId() {
-        return getOracleKeyId() + 1;
+        return getOracleKeyId(MAX_PRICE_SOURCE_COUNT);
     }
 
     /** Returns a read-only key. Those of the late subscribers come first, then one for each worker. */

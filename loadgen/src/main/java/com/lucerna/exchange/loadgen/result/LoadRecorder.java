@@ -49,7 +49,8 @@ public final class LoadRecorder {
 
     /** The figures of one second for a live display. */
     @SuppressWarnings("ArrayRecordComponent")
-    public record LiveSecond(long offeredCount, long acknowledgedCount, long refusedCount, byte[] latency) {}
+    public record LiveSecond(
+            int secondIndex, long offeredCount, long acknowledgedCount, long refusedCount, byte[] latency) {}
 
     public LoadRecorder(Workload workload) {
         this.workload = workload;
@@ -116,6 +117,7 @@ public final class LoadRecorder {
     public LiveSecond describeSecond(int secondIndex) {
         Second second = getSecond(secondIndex * SECOND_NS);
         return new LiveSecond(
+                secondIndex,
                 second.offeredCount,
                 second.receivedCount,
                 second.refusedCount,

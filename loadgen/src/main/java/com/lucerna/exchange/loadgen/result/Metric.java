@@ -8,6 +8,8 @@ public enum Metric {
     FILL_COUNT,
     RESTING_ORDER_COUNT,
     STATE_BYTES,
+    /** A sample of the exchange's cumulative number of liquidations. */
+    LIQUIDATION_COUNT,
     /** From the end of an epoch to its registration; the value is the epoch. */
     CHECKPOINT,
     /** From the end of an epoch until the last operator has written its snapshot. */
@@ -37,8 +39,6 @@ public enum Metric {
     BREACHES_IN_UPDATE,
     /** From a reset until the session's orders were gone. */
     DISCONNECT_CANCEL,
-    /** From a disconnect event to the latest time at which its sessions start to return. */
-    DISCONNECT,
     ORDERS_MASS_CANCELLED,
     ORDERS_LOST_TO_HANDOFF,
     /** One worker's orders at the best preloaded bid of the market with the deepest queue. */

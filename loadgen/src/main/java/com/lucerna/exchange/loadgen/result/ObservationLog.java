@@ -33,7 +33,9 @@ public final class ObservationLog {
     /** Adds to the observation of the same whole second if that is the last one, which keeps the log short. */
     public synchronized void addToCount(Metric metric, double seconds, long increment) {
         double wholeSeconds = Math.floor(seconds);
-        boolean extendsLast = !observations.isEmpty() && observations.getLast().metric() == metric && observations.getLast().startSeconds() == wholeSeconds;
+        boolean extendsLast = !observations.isEmpty()
+                && observations.getLast().metric() == metric
+                && observations.getLast().startSeconds() == wholeSeconds;
         addValue(metric, wholeSeconds, extendsLast ? observations.removeLast().value() + increment : increment);
     }
 

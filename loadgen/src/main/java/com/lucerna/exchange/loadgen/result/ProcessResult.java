@@ -18,12 +18,13 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 /**
  * All that one process hands to the merge. The file is gzipped CBOR.
  *
- * @param runId equal in all processes that ran the same workload, options and start time
+ * @param workloadDigest equal, like {@code startTimeMs} and {@code workerCount}, in all processes of a run
  * @param workerIndex {@link #CONTROLLER_INDEX} for the controller, which has no {@code load}
  */
 public record ProcessResult(
         int formatVersion,
-        String runId,
+        String workloadDigest,
+        long startTimeMs,
         int workerIndex,
         int workerCount,
         @Nullable LoadResult load,

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.loadgen.session;
 
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.util.function.Supplier;
+
 /** Repeats calls of the registry, all of which are idempotent, while it is unavailable. */
 public final class RegistryCalls {
     private static final int MAX_ATTEMPT_COUNT = 600;

@@ -1,7 +1,15 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.checker.Balances;
+import com.lucerna.exchange.checker.TransferChecker;
+import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.loadgen.plan.RunPlan;
+import com.lucerna.exchange.loadgen.session.ClientSession;
+import com.lucerna.exchange.loadgen.session.RunContext;
+import java.util.concurrent.CompletableFuture;
+
 /** Sums the final reads of the accounts of one thread. */
-public final class AccountAudit {
+final class AccountAudit {
     private final RunContext context;
     private final TransferChecker transfers;
     private final Balances.Accumulator balances = new Balances.Accumulator();
@@ -12,11 +20,15 @@ public final class AccountAudit {
     }
 
     /** Adds an account whose positions are all in the run's markets. */
-    public static void addAccount(AccountState account, RunPlan plan, Balances.Accumulator balances) {
+    private static void addAccount(AccountState account, RunPlan plan, Balances.Accumulator balances) {
         balances.addAccount(account.equity(), account.depositedTotal(), account.withdrawnTotal());
         for (AccountState.Position position : account.positions()) {
             int marketIndex = plan.findMarketIndex(position.marketId());
-            balances.addPosition(marketIndex + 1, position.lots(), position.markPriceTicks() * plan.getMarkets().get(marketIndex).tickValue());
+            balances.addPosition(
+                    marketIndex + 1,
+                    position.lots(),
+                    position.markPriceTicks()
+                            * plan.getMarkets().get(marketIndex).tickValue());
         }
     }
 
@@ -24,7 +36,10 @@ public final class AccountAudit {
         return session.readAccount().thenApply(account -> {
             addAccount(account, context.plan(), balances);
             transfers.checkAccount(
-                    account.accountId(), context.plan().computeInitialDeposit(clientIndex), account.depositedTotal(), account.withdrawnTotal());
+                    account.accountId(),
+                    context.plan().computeInitialDeposit(clientIndex),
+                    account.depositedTotal(),
+                    account.withdrawnTotal());
             return true;
         });
     }

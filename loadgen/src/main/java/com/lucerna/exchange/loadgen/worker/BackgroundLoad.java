@@ -1,5 +1,21 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.loadgen.plan.MarketPlan;
+import com.lucerna.exchange.loadgen.plan.RandomStreams.Purpose;
+import com.lucerna.exchange.loadgen.plan.Roles;
+import com.lucerna.exchange.loadgen.plan.RunPlan;
+import com.lucerna.exchange.loadgen.session.ClientSession;
+import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.session.Futures;
+import com.lucerna.exchange.loadgen.trading.OwnReads;
+import com.lucerna.exchange.loadgen.trading.Trader;
+import com.lucerna.exchange.loadgen.workload.Flow;
+import com.lucerna.exchange.loadgen.workload.Workload;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+
 /** One thread's share of the reads, churn, deposits and withdrawals, each a Poisson process. */
 final class BackgroundLoad {
     private static final double MIN_WITHDRAWAL_SHARE = 0.05;
@@ -23,23 +39,38 @@ final class BackgroundLoad {
         plan = thread.getContext().plan();
         workload = plan.getWorkload();
         Roles roles = plan.getRoles();
-        traders = sessions.stream().filter(trader -> !roles.isMaker(trader.getClientIndex())).toList();
-        random = plan.getStreams().createStream(Purpose.BACKGROUND, sessions.isEmpty() ? -1 : sessions.getFirst().getClientIndex());
+        traders = sessions.stream()
+                .filter(trader -> !roles.isMaker(trader.getClientIndex()))
+                .toList();
+        random = plan.getStreams()
+                .createStream(
+                        Purpose.BACKGROUND,
+                        sessions.isEmpty() ? -1 : sessions.getFirst().getClientIndex());
     }
 
     void startProcesses() {
         double sessionShare = (double) sessions.size() / plan.getRoles().getSessionCount();
-        double traderShare = (double) traders.size() / Math.max(1, workload.population().traderCount());
+        double traderShare =
+                (double) traders.size() / Math.max(1, workload.population().traderCount());
         scheduleNext(0, flow -> flow.readsPerSecond() * sessionShare, this::sendRead);
-        scheduleNext(0, flow -> flow.churnPerSecond() * traderShare, () -> drawOnline(traders).ifPresent(this::reconnectTrader));
+        scheduleNext(
+                0,
+                flow -> flow.churnPerSecond() * traderShare,
+                () -> drawOnline(traders).ifPresent(this::reconnectTrader));
         scheduleNext(0, flow -> flow.depositsPerSecond() * traderShare, this::depositFunds);
-        scheduleNext(0, flow -> flow.withdrawalsPerSecond() * traderShare, () -> drawOnline(traders).ifPresent(this::withdrawFunds));
+        scheduleNext(
+                0,
+                flow -> flow.withdrawalsPerSecond() * traderShare,
+                () -> drawOnline(traders).ifPresent(this::withdrawFunds));
     }
 
     private void scheduleNext(double fromSeconds, ToDoubleFunction<Flow> rateFunction, Runnable action) {
-        for (int index = workload.findPhaseIndex(fromSeconds); index < workload.phases().size(); index++) {
+        for (int index = workload.findPhaseIndex(fromSeconds);
+                index < workload.phases().size();
+                index++) {
             Workload.Phase phase = workload.phases().get(index);
-            double dueSeconds = Math.max(fromSeconds, phase.startSeconds()) + random.nextExponential() / rateFunction.applyAsDouble(phase.flow());
+            double dueSeconds = Math.max(fromSeconds, phase.startSeconds())
+                    + random.nextExponential() / rateFunction.applyAsDouble(phase.flow());
             if (dueSeconds < phase.getEndSeconds()) {
                 thread.scheduleAt(dueSeconds, () -> {
                     action.run();
@@ -52,7 +83,9 @@ final class BackgroundLoad {
 
     private Optional<Trader> drawOnline(List<Trader> candidates) {
         Trader trader = candidates.get(random.nextInt(candidates.size()));
-        return !trader.isOffline() && trader.getSession().getSession().isConnected() ? Optional.of(trader) : Optional.empty();
+        return !trader.isOffline() && trader.getSession().getSession().isConnected()
+                ? Optional.of(trader)
+                : Optional.empty();
     }
 
     private void sendRead() {
@@ -72,8 +105,10 @@ final class BackgroundLoad {
     }
 
     private void depositFunds() {
-        int accountId = plan.getAccountId(traders.get(random.nextInt(traders.size())).getClientIndex());
-        transfers.depositFunds(accountId, (long) Math.ceil(workload.positions().notional().drawAmount(random) * MarketPlan.CASH_UNITS_PER_QUOTE));
+        int accountId =
+                plan.getAccountId(traders.get(random.nextInt(traders.size())).getClientIndex());
+        transfers.depositFunds(accountId, (long)
+                Math.ceil(workload.positions().notional().drawAmount(random) * MarketPlan.CASH_UNITS_PER_QUOTE));
     }
 
     private void withdrawFunds(Trader trader) {

@@ -1,5 +1,32 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.loadgen.plan.ArrivalSchedule;
+import com.lucerna.exchange.loadgen.plan.RunPlan;
+import com.lucerna.exchange.loadgen.result.LoadRecorder;
+import com.lucerna.exchange.loadgen.result.Metric;
+import com.lucerna.exchange.loadgen.session.ClientSession;
+import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.session.Futures;
+import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.trading.Preloader;
+import com.lucerna.exchange.loadgen.trading.ScheduledSender;
+import com.lucerna.exchange.loadgen.trading.Trader;
+import com.lucerna.exchange.loadgen.trading.TradingContext;
+import com.lucerna.exchange.loadgen.workload.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The clients of one load thread, through the stages of a run. Methods run on that thread unless stated. */
 final class LoadGroup {
     private static final int MAX_CONCURRENT_LOGINS = 64;
@@ -49,7 +76,9 @@ final class LoadGroup {
             }
             var trader = new Trader(trading, clientIndex);
             traders.add(trader);
-            return trader.getSession().connect().thenCompose(_ -> preloader.openPositions(trader.getSession(), clientIndex));
+            return trader.getSession()
+                    .connect()
+                    .thenCompose(_ -> preloader.openPositions(trader.getSession(), clientIndex));
         });
     }
 
@@ -67,7 +96,9 @@ final class LoadGroup {
         new BackgroundLoad(thread, traders, trading.getReads(), services.transfers()).startProcesses();
         sender = new ScheduledSender(trading, traders);
         thread.startSending(sender);
-        long sessionCount = traders.stream().filter(trader -> trader.getSession().getSession().isConnected()).count();
+        long sessionCount = traders.stream()
+                .filter(trader -> trader.getSession().getSession().isConnected())
+                .count();
         context.observations().addValue(Metric.SESSIONS, 0, (double) sessionCount);
         context.observations().addValue(Metric.ORDERS_AT_ONE_PRICE, 0, (double) trading.getBestBidOrderCount());
         publishSecond(0);
@@ -88,30 +119,45 @@ final class LoadGroup {
     CompletableFuture<Boolean> auditAccounts() {
         subscriptions.endStreams();
         var audit = new AccountAudit(context, services.transfers().getChecker());
-        List<Integer> offlineIndexes = IntStream.of(clientIndexes).filter(index -> index >= plan.getRoles().getSessionCount()).boxed().toList();
+        List<Integer> offlineIndexes = IntStream.of(clientIndexes)
+                .filter(index -> index >= plan.getRoles().getSessionCount())
+                .boxed()
+                .toList();
         return Futures.joinAll(Stream.of(
                         Futures.runEach(traders, MAX_CONCURRENT_AUDITS, trader -> auditTrader(trader, audit)),
-                        Futures.runEach(offlineIndexes, MAX_CONCURRENT_LOGINS, index -> visitOfflineAccount(index, session -> audit.auditAccount(session, index)))))
+                        Futures.runEach(
+                                offlineIndexes,
+                                MAX_CONCURRENT_LOGINS,
+                                index -> visitOfflineAccount(index, session -> audit.auditAccount(session, index)))))
                 .thenApply(_ -> audit.addEvidence());
     }
 
     private boolean isDrained() {
         return Objects.requireNonNull(sender).getNextArrivalNs() == ArrivalSchedule.END_NS
-                && traders.stream().allMatch(trader -> !trader.isOffline() && trader.getSession().getSession().getPendingCount() == 0);
+                && traders.stream()
+                        .allMatch(trader -> !trader.isOffline()
+                                && trader.getSession().getSession().getPendingCount() == 0);
     }
 
     private void recordTotals() {
         if (Objects.requireNonNull(sender).getNextArrivalNs() != ArrivalSchedule.END_NS) {
-            throw new UserInputException("The load generator cannot offer this rate: a thread is still sending the messages of runSeconds="
-                    + (float) (sender.getNextArrivalNs() / 1e9) + ". Use more threads or machines.");
+            throw new UserInputException(
+                    "The load generator cannot offer this rate: a thread is still sending the messages of runSeconds="
+                            + (float) (sender.getNextArrivalNs() / 1e9) + ". Use more threads or machines.");
         }
-        long unansweredCount = traders.stream().mapToLong(Trader::recordUnanswered).sum();
+        long unansweredCount =
+                traders.stream().mapToLong(Trader::recordUnanswered).sum();
         if (unansweredCount > 0) {
-            context.getViolations().report(Promise.P10, "requestCount=" + unansweredCount + " requests were neither acknowledged nor refused");
+            context.getViolations()
+                    .report(
+                            Promise.P10,
+                            "requestCount=" + unansweredCount + " requests were neither acknowledged nor refused");
             context.evidence().addOmission("some requests have no outcome");
         }
         context.observeValue(Metric.UNEXPECTED_DISCONNECTS, trading.getUnexpectedDisconnectCount());
-        context.observeValue(Metric.RESENT_REQUESTS, (double) traders.stream().mapToLong(trader -> trader.getSession().getSession().getResentCount()).sum());
+        context.observeValue(Metric.RESENT_REQUESTS, (double) traders.stream()
+                .mapToLong(trader -> trader.getSession().getSession().getResentCount())
+                .sum());
     }
 
     private CompletableFuture<Boolean> auditTrader(Trader trader, AccountAudit audit) {
@@ -119,13 +165,15 @@ final class LoadGroup {
             return Futures.createCompleted();
         }
         ProbeOrder probe = handoffProbes.get(trader);
-        CompletableFuture<Boolean> isProbeLost = probe == null ? CompletableFuture.completedFuture(false) : probe.detectClosing();
-        return isProbeLost.thenCompose(isLost -> trader.auditOrders(probe == null ? 0 : probe.getOrderId()).thenCompose(closedCount -> {
-            if (isLost) {
-                context.observeValue(Metric.ORDERS_LOST_TO_HANDOFF, closedCount + 1);
-            }
-            return audit.auditAccount(trader.getSession(), trader.getClientIndex());
-        }));
+        CompletableFuture<Boolean> isProbeLost =
+                probe == null ? CompletableFuture.completedFuture(false) : probe.detectClosing();
+        return isProbeLost.thenCompose(isLost -> trader.auditOrders(probe == null ? 0 : probe.getOrderId())
+                .thenCompose(closedCount -> {
+                    if (isLost) {
+                        context.observeValue(Metric.ORDERS_LOST_TO_HANDOFF, closedCount + 1);
+                    }
+                    return audit.auditAccount(trader.getSession(), trader.getClientIndex());
+                }));
     }
 
     /** Only the loss of its session cancels an order that cannot trade, which tells that loss from fills. */
@@ -139,7 +187,8 @@ final class LoadGroup {
         return probe.placeOrder();
     }
 
-    private CompletableFuture<Boolean> visitOfflineAccount(int clientIndex, Function<ClientSession, CompletableFuture<Boolean>> task) {
+    private CompletableFuture<Boolean> visitOfflineAccount(
+            int clientIndex, Function<ClientSession, CompletableFuture<Boolean>> task) {
         ClientSession session = thread.createClientSession(clientIndex);
         return session.connect().thenCompose(_ -> task.apply(session)).thenApply(_ -> {
             // The session is still inside the callback that completed the task.

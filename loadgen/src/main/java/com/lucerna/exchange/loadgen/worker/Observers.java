@@ -1,5 +1,25 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.loadgen.feed.AllMarketsSubscriber;
+import com.lucerna.exchange.loadgen.feed.SnapshotSubscriber;
+import com.lucerna.exchange.loadgen.plan.Roles;
+import com.lucerna.exchange.loadgen.plan.RunPlan;
+import com.lucerna.exchange.loadgen.result.Metric;
+import com.lucerna.exchange.loadgen.session.ClientSession;
+import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.session.FinalState;
+import com.lucerna.exchange.loadgen.session.Futures;
+import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.workload.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A worker's sessions that send no scheduled messages: its best prices, its share of the subscribers of all markets
  * and of the late subscribers and, in worker 0, the sweeper and the prober. Methods run on their thread.
@@ -39,14 +59,19 @@ final class Observers {
     CompletableFuture<Boolean> waitForSetup() {
         return Futures.repeatWhile(() -> {
             reader = createReader(0);
-            return reader.connect().thenApply(_ -> false).exceptionallyCompose(_ -> thread.createDelay(SETUP_POLL_SECONDS));
+            return reader.connect()
+                    .thenApply(_ -> false)
+                    .exceptionallyCompose(_ -> thread.createDelay(SETUP_POLL_SECONDS));
         });
     }
 
     /** Starts the subscriptions that must exist at time 0, and schedules the rest. */
     CompletableFuture<Boolean> startObserving() {
         thread.trackPhases();
-        int intervalMs = Math.clamp((long) BEST_PRICE_INTERVAL_MS_PER_WORKER * plan.getWorkerCount(), MIN_BEST_PRICE_INTERVAL_MS, MAX_BEST_PRICE_INTERVAL_MS);
+        int intervalMs = Math.clamp(
+                (long) BEST_PRICE_INTERVAL_MS_PER_WORKER * plan.getWorkerCount(),
+                MIN_BEST_PRICE_INTERVAL_MS,
+                MAX_BEST_PRICE_INTERVAL_MS);
         getReader().setFeedListener(services.bestPrices());
         plan.getMarkets().forEach(market -> getReader().getSession().subscribeDepth(market.marketId(), 1, intervalMs));
         List<CompletableFuture<Boolean>> starts = new ArrayList<>();
@@ -60,7 +85,8 @@ final class Observers {
             }
         }
         if (workerIndex == 0) {
-            startActivity(joinFeed(createReader(SNAPSHOT_SLOT), plan.getMarkets().size() - 1, true));
+            startActivity(
+                    joinFeed(createReader(SNAPSHOT_SLOT), plan.getMarkets().size() - 1, true));
             startServiceAccounts();
         }
         scheduleLateSubscribers();
@@ -76,7 +102,8 @@ final class Observers {
                     allMarketsSubscribers.forEach(subscriber -> subscriber.addEvidence(sequences));
                     return Futures.runEach(snapshotSubscribers, 1, subscriber -> subscriber.checkBook(sequences));
                 }))
-                .thenCompose(_ -> Futures.runEach(sessionsByClient.entrySet(), 1, entry -> audit.auditAccount(entry.getValue(), entry.getKey())))
+                .thenCompose(_ -> Futures.runEach(
+                        sessionsByClient.entrySet(), 1, entry -> audit.auditAccount(entry.getValue(), entry.getKey())))
                 .thenApply(_ -> audit.addEvidence());
     }
 
@@ -87,23 +114,28 @@ final class Observers {
 
     private CompletableFuture<Boolean> waitForFeeds(long[] sequences) {
         double deadlineSeconds = context.clock().getRunSeconds() + FEED_TIMEOUT_SECONDS;
-        return Futures.repeatWhile(() -> thread.createDelay(FEED_POLL_SECONDS).thenApply(_ -> context.clock().getRunSeconds() < deadlineSeconds
-                && !(allMarketsSubscribers.stream().allMatch(subscriber -> subscriber.hasReached(sequences))
-                        && snapshotSubscribers.stream().allMatch(subscriber -> subscriber.hasReached(sequences)))));
+        return Futures.repeatWhile(() -> thread.createDelay(FEED_POLL_SECONDS)
+                .thenApply(_ -> context.clock().getRunSeconds() < deadlineSeconds
+                        && !(allMarketsSubscribers.stream().allMatch(subscriber -> subscriber.hasReached(sequences))
+                                && snapshotSubscribers.stream()
+                                        .allMatch(subscriber -> subscriber.hasReached(sequences)))));
     }
 
     private void startServiceAccounts() {
         Roles roles = plan.getRoles();
         ClientSession sweeper = thread.createClientSession(roles.getSweeperIndex());
         ClientSession writer = thread.createClientSession(roles.getProberIndex());
-        ClientSession proberReader = thread.createSession(plan.getKeyId(roles.getProberIndex()), 1, roles.getProberIndex() + 1, false);
+        ClientSession proberReader =
+                thread.createSession(plan.getKeyId(roles.getProberIndex()), 1, roles.getProberIndex() + 1, false);
         sessionsByClient.put(roles.getSweeperIndex(), sweeper);
         sessionsByClient.put(roles.getProberIndex(), writer);
-        CompletableFuture<Boolean> logins = Futures.joinAll(Stream.of(sweeper.connect(), writer.connect(), proberReader.connect()));
+        CompletableFuture<Boolean> logins =
+                Futures.joinAll(Stream.of(sweeper.connect(), writer.connect(), proberReader.connect()));
         startActivity(logins.thenCompose(_ -> ServiceTraders.probeReads(thread, writer, proberReader)));
         for (Event event : plan.getWorkload().events()) {
             if (event.action() instanceof Event.Sweep sweep) {
-                startActivity(logins.thenCompose(_ -> thread.createDelayUntil(event.atSeconds())).thenCompose(_ -> ServiceTraders.sweepBook(thread, sweeper, sweep)));
+                startActivity(logins.thenCompose(_ -> thread.createDelayUntil(event.atSeconds()))
+                        .thenCompose(_ -> ServiceTraders.sweepBook(thread, sweeper, sweep)));
             }
         }
     }
@@ -116,13 +148,19 @@ final class Observers {
             }
             for (int rank = 0; rank < late.count(); rank++, readerIndex++) {
                 if (readerIndex % plan.getWorkerCount() == workerIndex) {
-                    ClientSession session = thread.createSession(plan.getReaderKeyId(readerIndex), 0, readerIndex, false);
+                    ClientSession session =
+                            thread.createSession(plan.getReaderKeyId(readerIndex), 0, readerIndex, false);
                     // One book for each event bounds the memory.
                     boolean keepsBook = rank == 0;
                     startActivity(thread.createDelayUntil(event.atSeconds())
                             .thenCompose(_ -> joinFeed(session, late.market() - 1, keepsBook))
                             .thenApply(_ -> {
-                                context.observations().addInterval(Metric.LATE_SNAPSHOT, event.atSeconds(), context.clock().getRunSeconds(), 0);
+                                context.observations()
+                                        .addInterval(
+                                                Metric.LATE_SNAPSHOT,
+                                                event.atSeconds(),
+                                                context.clock().getRunSeconds(),
+                                                0);
                                 return true;
                             }));
                 }
@@ -142,7 +180,8 @@ final class Observers {
     }
 
     private ClientSession createReader(int slot) {
-        return thread.createSession(plan.getReaderKeyId(plan.getLateSubscriberCount() + workerIndex), slot, workerIndex + slot, false);
+        return thread.createSession(
+                plan.getReaderKeyId(plan.getLateSubscriberCount() + workerIndex), slot, workerIndex + slot, false);
     }
 
     private ClientSession getReader() {

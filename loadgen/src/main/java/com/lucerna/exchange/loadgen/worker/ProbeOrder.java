@@ -1,5 +1,17 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.checker.OrderTerms;
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.client.Queries;
+import com.lucerna.exchange.loadgen.plan.MarketPlan;
+import com.lucerna.exchange.loadgen.session.ClientSession;
+import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.trading.OrderPages;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** A sell of one lot at the highest price of the last market. It is outside the price band, so it cannot trade. */
 final class ProbeOrder {
     private final ClientThread thread;
@@ -26,7 +38,9 @@ final class ProbeOrder {
     }
 
     CompletableFuture<Boolean> placeOrder() {
-        var order = new OrderRequest().setLimit(market.marketId(), Side.SELL, market.getMaxPriceTicks(), 1).setPostOnly(true);
+        var order = new OrderRequest()
+                .setLimit(market.marketId(), Side.SELL, market.getMaxPriceTicks(), 1)
+                .setPostOnly(true);
         // The feed is audited from just before time 0, and nothing is placed between then and time 0.
         boolean isInAuditedFeed = thread.getContext().clock().getRunNs() >= 0;
         return session.placeOrder(order).thenApply(result -> {
@@ -43,7 +57,8 @@ final class ProbeOrder {
 
     CompletableFuture<Boolean> cancelOrder() {
         long cancelledId = orderId;
-        return session.executeCommand(commands -> commands.cancelOrder(cancelledId)).thenApply(_ -> recordClosed());
+        return session.executeCommand(commands -> commands.cancelOrder(cancelledId))
+                .thenApply(_ -> recordClosed());
     }
 
     /** Reads the order, and yields whether it has closed since it was last held as open. */

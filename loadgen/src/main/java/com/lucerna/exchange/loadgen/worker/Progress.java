@@ -1,5 +1,8 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.loadgen.result.LoadRecorder;
+import java.util.List;
+
 /**
  * A worker's state, for display.
  *

@@ -1,8 +1,40 @@
 package com.lucerna.exchange.loadgen.worker;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.LinkedBlockingQueue;
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.checker.TransferChecker;
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.MerkleProof;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.loadgen.result.Metric;
+import com.lucerna.exchange.loadgen.session.RegistryCalls;
+import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.DepositRequest;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.WalletKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * Makes one worker's deposits and claims at the registry, off the load threads, and checks what the registry pays. The
@@ -18,7 +50,8 @@ final class RegistryTransfers implements AutoCloseable {
     private final TransferChecker checker;
     private final byte[] walletSecret;
     private final List<ExecutorService> executors;
-    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("claim-poller").factory());
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("claim-poller").factory());
     private final Map<Integer, List<Withdrawal>> withdrawalsByAccount = new ConcurrentHashMap<>();
     private final Map<Integer, WithdrawalProof> paidProofsByAccount = new ConcurrentHashMap<>();
     private final AtomicLong lastRequestId = new AtomicLong();
@@ -46,10 +79,15 @@ final class RegistryTransfers implements AutoCloseable {
         this.context = context;
         this.registry = registry;
         checker = new TransferChecker(context.getViolations());
-        walletSecret = SecretFiles.readSecret(DeploymentIdentities.getWalletSecretFile(context.deployment(), Deployment.ADMINISTRATOR_NAME));
+        walletSecret = SecretFiles.readSecret(
+                DeploymentIdentities.getWalletSecretFile(context.deployment(), Deployment.ADMINISTRATOR_NAME));
         executors = IntStream.range(0, THREAD_COUNT)
                 .<ExecutorService>mapToObj(index -> new ThreadPoolExecutor(
-                        1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(MAX_QUEUED_CALL_COUNT),
+                        1,
+                        1,
+                        0,
+                        TimeUnit.SECONDS,
+                        new LinkedBlockingQueue<>(MAX_QUEUED_CALL_COUNT),
                         Thread.ofPlatform().daemon().name("registry-" + index).factory()))
                 .toList();
     }
@@ -69,14 +107,17 @@ final class RegistryTransfers implements AutoCloseable {
         // The first call opens the connection and loads its classes, which must not happen during the run.
         poller.execute(() -> runCall(registry::getStatus));
         long periodMs = (long) (POLL_SECONDS * 1e3);
-        poller.scheduleWithFixedDelay(() -> runCall(this::claimCoveredWithdrawals), periodMs, periodMs, TimeUnit.MILLISECONDS);
+        poller.scheduleWithFixedDelay(
+                () -> runCall(this::claimCoveredWithdrawals), periodMs, periodMs, TimeUnit.MILLISECONDS);
     }
 
     void depositFunds(int accountId, long amount) {
-        DepositRequest request = WalletKey.deriveKey(walletSecret, accountId).createDepositRequest(lastRequestId.incrementAndGet(), amount);
+        DepositRequest request = WalletKey.deriveKey(walletSecret, accountId)
+                .createDepositRequest(lastRequestId.incrementAndGet(), amount);
         submitCall(accountId, () -> {
             try {
-                lastDepositNumber.accumulateAndGet(registry.depositFunds(request).number(), Math::max);
+                lastDepositNumber.accumulateAndGet(
+                        registry.depositFunds(request).number(), Math::max);
                 checker.recordDeposit(accountId, amount);
             } catch (RegistryRefusalException e) {
                 if (e.getCode() != RefusalCode.INSUFFICIENT_FUNDS) {
@@ -88,7 +129,9 @@ final class RegistryTransfers implements AutoCloseable {
 
     Withdrawal beginWithdrawal(int accountId, long amount) {
         var withdrawal = new Withdrawal(accountId, amount);
-        withdrawalsByAccount.computeIfAbsent(accountId, _ -> new CopyOnWriteArrayList<>()).add(withdrawal);
+        withdrawalsByAccount
+                .computeIfAbsent(accountId, _ -> new CopyOnWriteArrayList<>())
+                .add(withdrawal);
         return withdrawal;
     }
 
@@ -130,7 +173,8 @@ final class RegistryTransfers implements AutoCloseable {
         var leaf = new WithdrawalLeaf(withdrawal.accountId, withdrawal.lifetimeTotal);
         WithdrawalProof proof = registry.findWithdrawalProof(withdrawal.accountId)
                 .map(present -> new WithdrawalProof(present.epoch(), leaf, present.path()))
-                .orElseGet(() -> new WithdrawalProof(Math.max(0, registry.getStatus().latestEpoch()), leaf, new MerkleProof(0, 1, List.of())));
+                .orElseGet(() -> new WithdrawalProof(
+                        Math.max(0, registry.getStatus().latestEpoch()), leaf, new MerkleProof(0, 1, List.of())));
         try {
             claimWithdrawal(proof);
         } catch (RegistryRefusalException e) {
@@ -144,13 +188,17 @@ final class RegistryTransfers implements AutoCloseable {
         if (withdrawalsByAccount.isEmpty()) {
             return;
         }
-        Checkpoint checkpoint = registry.findLatestCheckpoint().map(CheckpointCertificate::checkpoint).orElse(null);
+        Checkpoint checkpoint = registry.findLatestCheckpoint()
+                .map(CheckpointCertificate::checkpoint)
+                .orElse(null);
         if (checkpoint == null || checkpoint.epoch() == claimedEpoch) {
             return;
         }
         claimedEpoch = checkpoint.epoch();
         withdrawalsByAccount.forEach((accountId, withdrawals) -> withdrawals.stream()
-                .filter(withdrawal -> !withdrawal.isPaid && withdrawal.lifetimeTotal != Long.MAX_VALUE && withdrawal.position <= checkpoint.inputPosition())
+                .filter(withdrawal -> !withdrawal.isPaid
+                        && withdrawal.lifetimeTotal != Long.MAX_VALUE
+                        && withdrawal.position <= checkpoint.inputPosition())
                 .mapToLong(withdrawal -> withdrawal.lifetimeTotal)
                 .max()
                 .ifPresent(coveredTotal -> submitCall(accountId, () -> claimCoveredTotal(accountId, coveredTotal))));
@@ -159,8 +207,11 @@ final class RegistryTransfers implements AutoCloseable {
     private void claimCoveredTotal(int accountId, long coveredTotal) {
         WithdrawalProof proof = registry.findWithdrawalProof(accountId).orElse(null);
         if (proof == null || proof.leaf().withdrawnTotal() < coveredTotal) {
-            context.getViolations().report(Promise.P11, "accountId=" + accountId + " had withdrawn total=" + coveredTotal
-                    + " before a registered checkpoint, but its proof is " + proof);
+            context.getViolations()
+                    .report(
+                            Promise.P11,
+                            "accountId=" + accountId + " had withdrawn total=" + coveredTotal
+                                    + " before a registered checkpoint, but its proof is " + proof);
         } else {
             claimWithdrawal(proof);
         }
@@ -169,15 +220,23 @@ final class RegistryTransfers implements AutoCloseable {
     private void claimWithdrawal(WithdrawalProof proof) {
         int accountId = proof.leaf().accountId();
         ClaimReceipt receipt = registry.claimWithdrawal(proof);
-        long coveredPosition = registry.findLatestCheckpoint().map(certificate -> certificate.checkpoint().inputPosition()).orElse(-1L);
+        long coveredPosition = registry.findLatestCheckpoint()
+                .map(certificate -> certificate.checkpoint().inputPosition())
+                .orElse(-1L);
         List<Withdrawal> withdrawals = listWithdrawals(accountId);
-        long coveredTotal = withdrawals.stream().filter(withdrawal -> withdrawal.position <= coveredPosition).mapToLong(withdrawal -> withdrawal.amount).sum();
-        checker.checkClaim(accountId, coveredTotal, receipt.paidAmount(), receipt.wallet().paidTotal());
+        long coveredTotal = withdrawals.stream()
+                .filter(withdrawal -> withdrawal.position <= coveredPosition)
+                .mapToLong(withdrawal -> withdrawal.amount)
+                .sum();
+        checker.checkClaim(
+                accountId, coveredTotal, receipt.paidAmount(), receipt.wallet().paidTotal());
         paidProofsByAccount.put(accountId, proof);
         for (Withdrawal withdrawal : withdrawals) {
-            if (!withdrawal.isPaid && withdrawal.lifetimeTotal <= receipt.wallet().paidTotal()) {
+            if (!withdrawal.isPaid
+                    && withdrawal.lifetimeTotal <= receipt.wallet().paidTotal()) {
                 withdrawal.isPaid = true;
-                context.observations().addToCount(Metric.WITHDRAWALS_PAID, context.clock().getRunSeconds(), 1);
+                context.observations()
+                        .addToCount(Metric.WITHDRAWALS_PAID, context.clock().getRunSeconds(), 1);
             }
         }
     }

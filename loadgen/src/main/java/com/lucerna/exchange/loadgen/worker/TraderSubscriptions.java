@@ -1,5 +1,21 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.loadgen.feed.ConflatedSubscriber;
+import com.lucerna.exchange.loadgen.feed.FeedLatencyProbe;
+import com.lucerna.exchange.loadgen.feed.FullSubscriber;
+import com.lucerna.exchange.loadgen.feed.Subscriber;
+import com.lucerna.exchange.loadgen.plan.RandomStreams.Purpose;
+import com.lucerna.exchange.loadgen.plan.RunPlan;
+import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.trading.Trader;
+import com.lucerna.exchange.loadgen.workload.Distribution;
+import com.lucerna.exchange.loadgen.workload.Flow;
+import com.lucerna.exchange.loadgen.workload.Workload;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
 /** The market data that the makers and traders of one thread take: markets of their own, and the hot market. */
 final class TraderSubscriptions {
     /** Subscribers move to a phase's hot market within this time before the phase starts. */
@@ -15,7 +31,8 @@ final class TraderSubscriptions {
         this.thread = thread;
         this.feedLatency = feedLatency;
         plan = thread.getContext().plan();
-        markets = Distribution.createZipf(plan.getMarkets().size(), plan.getWorkload().defaultFlow().marketZipf());
+        markets = Distribution.createZipf(
+                plan.getMarkets().size(), plan.getWorkload().defaultFlow().marketZipf());
     }
 
     /** Starts the subscriptions, if any, that the trader's role has. */
@@ -50,9 +67,12 @@ final class TraderSubscriptions {
         for (Workload.Phase phase : plan.getWorkload().phases()) {
             Flow.Hot hot = phase.flow().hot();
             int oldIndex = followedIndex;
-            int newIndex = hot == null || IntStream.of(ownIndexes).anyMatch(index -> index == hot.market() - 1) ? -1 : hot.market() - 1;
+            int newIndex = hot == null || IntStream.of(ownIndexes).anyMatch(index -> index == hot.market() - 1)
+                    ? -1
+                    : hot.market() - 1;
             if (newIndex != oldIndex) {
-                moveSeconds = Math.max(moveSeconds + 0.001, phase.startSeconds() - random.nextDouble(MOVE_SPREAD_SECONDS));
+                moveSeconds =
+                        Math.max(moveSeconds + 0.001, phase.startSeconds() - random.nextDouble(MOVE_SPREAD_SECONDS));
                 thread.scheduleAt(moveSeconds, () -> moveSubscription(subscriber, oldIndex, newIndex));
             }
             followedIndex = newIndex;

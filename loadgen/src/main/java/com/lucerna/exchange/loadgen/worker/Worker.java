@@ -1,7 +1,28 @@
 package com.lucerna.exchange.loadgen.worker;
 
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.loadgen.feed.BestPrices;
+import com.lucerna.exchange.loadgen.feed.FeedLatencyProbe;
+import com.lucerna.exchange.loadgen.plan.RunPlan;
+import com.lucerna.exchange.loadgen.result.LoadRecorder;
+import com.lucerna.exchange.loadgen.session.ClientThread;
+import com.lucerna.exchange.loadgen.session.Futures;
+import com.lucerna.exchange.loadgen.session.RunClock;
+import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.worker.Progress.Stage;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs one worker's share of a workload on several load threads and one thread of observers. */
 public final class Worker {
@@ -30,7 +51,8 @@ public final class Worker {
         int[] clientIndexes = plan.listWorkerClients(workerIndex);
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
             threads.add(new ClientThread("load-" + threadIndex, context, isSpinning));
-            groups.add(new LoadGroup(threads.getLast(), services, plan.selectClients(clientIndexes, threadIndex, threadCount)));
+            groups.add(new LoadGroup(
+                    threads.getLast(), services, plan.selectClients(clientIndexes, threadIndex, threadCount)));
         }
         threads.add(new ClientThread("observers", context, /* isSpinning= */ false));
         observers = new Observers(threads.getLast(), services, workerIndex);
@@ -38,7 +60,13 @@ public final class Worker {
 
     /** Thread-safe. */
     public Progress getProgress() {
-        return new Progress(stage, preloadedCount.get(), groups.stream().map(LoadGroup::getLastSecond).flatMap(Optional::stream).toList());
+        return new Progress(
+                stage,
+                preloadedCount.get(),
+                groups.stream()
+                        .map(LoadGroup::getLastSecond)
+                        .flatMap(Optional::stream)
+                        .toList());
     }
 
     /**
@@ -97,7 +125,9 @@ public final class Worker {
         ClientThread observerThread = threads.getLast();
         try {
             long lastDepositNumber = transfers.finishTransfers();
-            waitFor(observerThread.submitTask(() -> observers.finishObserving(lastDepositNumber)), STALL_TIMEOUT_SECONDS);
+            waitFor(
+                    observerThread.submitTask(() -> observers.finishObserving(lastDepositNumber)),
+                    STALL_TIMEOUT_SECONDS);
             runOnGroups(LoadGroup::auditAccounts);
             waitFor(observerThread.submitTask(observers::recordFinalState), STALL_TIMEOUT_SECONDS);
         } catch (StallException e) {
@@ -108,28 +138,35 @@ public final class Worker {
 
     private void runOnGroups(Function<LoadGroup, CompletableFuture<Boolean>> task) {
         waitFor(
-                Futures.joinAll(IntStream.range(0, groups.size()).mapToObj(index -> threads.get(index).submitTask(() -> task.apply(groups.get(index))))),
+                Futures.joinAll(IntStream.range(0, groups.size())
+                        .mapToObj(index -> threads.get(index).submitTask(() -> task.apply(groups.get(index))))),
                 STALL_TIMEOUT_SECONDS);
     }
 
     private void waitUntil(double runSeconds) {
         long delayNs = (long) ((runSeconds - context.clock().getRunSeconds()) * 1e9);
-        waitFor(new CompletableFuture<Boolean>().completeOnTimeout(true, delayNs, TimeUnit.NANOSECONDS), Double.POSITIVE_INFINITY);
+        waitFor(
+                new CompletableFuture<Boolean>().completeOnTimeout(true, delayNs, TimeUnit.NANOSECONDS),
+                Double.POSITIVE_INFINITY);
     }
 
     /** Waits for a task. Throws if a thread fails, or if the exchange answers nothing for {@code stallSeconds}. */
     private void waitFor(CompletableFuture<?> task, double stallSeconds) {
         CompletableFuture<?> outcome = CompletableFuture.anyOf(Stream.concat(
-                        Stream.of(task, transfers.getFailure()), threads.stream().map(ClientThread::getFailure))
+                        Stream.of(task, transfers.getFailure()),
+                        threads.stream().map(ClientThread::getFailure))
                 .toArray(CompletableFuture<?>[]::new));
         long lastReplyCount = -1;
         int silentSeconds = 0;
-        while (!ExchangeClient.awaitResult(outcome.thenApply(_ -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS))) {
-            long replyCount = threads.stream().mapToLong(ClientThread::getReplyCount).sum();
+        while (!ExchangeClient.awaitResult(
+                outcome.thenApply(_ -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS))) {
+            long replyCount =
+                    threads.stream().mapToLong(ClientThread::getReplyCount).sum();
             silentSeconds = replyCount == lastReplyCount ? silentSeconds + 1 : 0;
             lastReplyCount = replyCount;
             if (silentSeconds >= stallSeconds) {
-                throw new StallException("the exchange answered nothing for " + silentSeconds + " s in stage=" + stage + " of workerIndex=" + workerIndex);
+                throw new StallException("the exchange answered nothing for " + silentSeconds + " s in stage=" + stage
+                        + " of workerIndex=" + workerIndex);
             }
         }
     }

@@ -37,6 +37,13 @@ public record Workload(
         return phases.getLast().getEndSeconds();
     }
 
+    public double getPeakRate() {
+        return phases.stream()
+                .mapToDouble(phase -> Math.max(phase.startRate, phase.endRate))
+                .max()
+                .orElseThrow();
+    }
+
     /** Returns the index of the phase that contains this time; the first and the last extend outwards. */
     public int findPhaseIndex(double seconds) {
         int index = 0;

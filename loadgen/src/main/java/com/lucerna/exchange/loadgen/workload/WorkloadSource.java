@@ -2,9 +2,11 @@ package com.lucerna.exchange.loadgen.workload;
 
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,6 +26,12 @@ public record WorkloadSource(String text, double scale, List<String> overrides, 
         } catch (IOException e) {
             throw new UserInputException("Cannot read file=" + file + " as UTF-8 text: " + e, e);
         }
+    }
+
+    /** Returns a digest that is equal wherever the same workload runs with the same options. */
+    public String computeDigest() {
+        return UUID.nameUUIDFromBytes((text + scale + overrides).getBytes(StandardCharsets.UTF_8))
+                .toString();
     }
 
     public Workload parseWorkload() {

@@ -1,0 +1,86 @@
+package com.lucerna.exchange.loadgen.command;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.loadgen.control.Testbed;
+import com.lucerna.exchange.loadgen.run.LocalServers;
+import com.lucerna.exchange.loadgen.run.Topology;
+import com.lucerna.exchange.loadgen.run.WorkDirectory;
+import com.lucerna.exchange.loadgen.workload.Workload;
+import com.lucerna.exchange.loadgen.workload.WorkloadSource;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a run that starts its own servers and workers. */
+final class ServerOptions {
+    @Option(
+            names = "--work-dir",
+            paramLabel = "DIRECTORY",
+            description =
+                    "Where to create the run's directory; its disk takes the logs. Default: the temporary directory.")
+    private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "The servers' first port. Default: a free range.")
+    private int basePort;
+
+    @Option(names = "--settings", paramLabel = "FILE", description = "The servers' settings.toml.")
+    private @Nullable Path settingsFile;
+
+    @Option(names = "--gateways", paramLabel = "COUNT", description = "Default: one for 13,000 sessions, at least 2.")
+    private @Nullable Integer gatewayCount;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "COUNT",
+            description = "Threads of each gateway. Default: by rate and cores.")
+    private @Nullable Integer shardCount;
+
+    @Option(
+            names = "--workers",
+            paramLabel = "COUNT",
+            description = "Load processes. Default: one for 13,000 sessions.")
+    private @Nullable Integer workerCount;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "COUNT",
+            description = "Load threads of each worker. Default: by rate and cores.")
+    private @Nullable Integer threadCount;
+
+    @Option(
+            names = "--spin",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Poll instead of blocking. Default: with 24 cores or more, from 100,000 messages/s.")
+    private @Nullable Boolean isSpinning;
+
+    WorkDirectory createDirectory(String prefix, WorkDirectory.Retention retention) {
+        return new WorkDirectory(parentDirectory, prefix, retention);
+    }
+
+    Topology chooseTopology(Workload workload) {
+        Topology defaults = Topology.chooseFor(workload, Runtime.getRuntime().availableProcessors());
+        return new Topology(
+                checkCount("--gateways", Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount())),
+                checkCount("--shards", Objects.requireNonNullElse(shardCount, defaults.shardCount())),
+                checkCount("--workers", Objects.requireNonNullElse(workerCount, defaults.workerCount())),
+                checkCount("--threads", Objects.requireNonNullElse(threadCount, defaults.threadCount())),
+                Objects.requireNonNullElse(isSpinning, defaults.isSpinning()));
+    }
+
+    /** Creates the servers, which {@code directory} ends, and starts none. */
+    Testbed createServers(WorkDirectory directory, Workload workload, Topology topology) {
+        String settings = settingsFile == null ? "" : WorkloadSource.readText(settingsFile);
+        return directory
+                .addResource(new LocalServers(directory.getDeploymentPath(), workload, topology, basePort, settings))
+                .getTestbed();
+    }
+
+    static int checkCount(String optionName, int count) {
+        if (count < 1) {
+            throw new UserInputException(optionName + "=" + count + " must be at least 1");
+        }
+        return count;
+    }
+}

@@ -1,0 +1,213 @@
+package com.lucerna.exchange.loadgen.control;
+
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.fault.DiskThrottle;
+import com.lucerna.exchange.launcher.fault.NetworkFaults;
+import com.lucerna.exchange.launcher.fault.ProcessFaults;
+import com.lucerna.exchange.loadgen.result.Metric;
+import com.lucerna.exchange.loadgen.session.RunClock;
+import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.workload.Event;
+import com.lucerna.exchange.loadgen.workload.Event.FaultKind;
+import com.lucerna.exchange.operator.OperatorReport;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies and undoes the faults of a cluster on this machine. Each call blocks for the whole fault. Thread-safe. */
+final class FaultInjector {
+    private static final double REJOIN_POLL_SECONDS = 0.05;
+    /** An operator that has not rejoined this long after the run's end counts as never. */
+    private static final double REJOIN_TIMEOUT_SECONDS = 60;
+
+    private final RunContext context;
+    private final RunClock clock;
+    private final LocalCluster cluster;
+    private final @Nullable NetworkFaults network;
+    private final ProcessFaults processes;
+    private final ClusterMonitor monitor;
+    private final List<Node> faultyNodes = new ArrayList<>();
+    private final Map<Node, Integer> downCountsByNode = new HashMap<>();
+    private double majorityLossSeconds = Double.NaN;
+
+    FaultInjector(RunContext context, LocalCluster cluster, @Nullable NetworkFaults network, ClusterMonitor monitor) {
+        this.context = context;
+        this.clock = context.clock();
+        this.cluster = cluster;
+        this.network = network;
+        this.monitor = monitor;
+        processes = new ProcessFaults(cluster);
+    }
+
+    synchronized boolean isFaulty(Node node) {
+        return faultyNodes.contains(node);
+    }
+
+    void runFault(double atSeconds, Event.Fault fault) {
+        // A stale disk is copied earlier, which decides the node.
+        clock.sleepUntil(atSeconds - fault.ageSeconds());
+        List<Node> nodes = resolveNodes(fault.node());
+        if (nodes.isEmpty()) {
+            context.observations()
+                    .addMissedExpectation("event at_s=" + atSeconds + ": no operator is node=" + fault.node());
+        }
+        List<Runnable> tasks = nodes.stream()
+                .<Runnable>map(node -> () -> runOnNode(atSeconds, fault, node))
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            tasks.stream()
+                    .map(task -> CompletableFuture.runAsync(task, executor))
+                    .toList()
+                    .forEach(ExchangeClient::awaitResult);
+        }
+    }
+
+    void killGateway(double atSeconds, Event.KillGateway event) {
+        Node gateway = Node.ofGateway(event.gatewayIndex()
+                % context.deployment().exchange().gateways().size());
+        clock.sleepUntil(atSeconds);
+        setFaulty(gateway, true);
+        cluster.killNode(gateway);
+        clock.sleepUntil(
+                Math.min(atSeconds + event.forSeconds(), context.getWorkload().getDurationSeconds()));
+        cluster.startNode(gateway);
+        setFaulty(gateway, false);
+        context.observations().addInterval(Metric.FAULT, atSeconds, clock.getRunSeconds(), 0);
+    }
+
+    private void runOnNode(double atSeconds, Event.Fault fault, Node node) {
+        Path copyDirectory = context.deployment().directory().resolve("stale-" + node.getName() + "-" + atSeconds);
+        if (fault.kind() == FaultKind.STALE_DISK) {
+            processes.copyDisk(node, copyDirectory);
+        }
+        clock.sleepUntil(atSeconds);
+        double startSeconds = clock.getRunSeconds();
+        setFaulty(node, true);
+        Runnable undo = applyFault(fault, node, copyDirectory);
+        countMajority(fault, +1, node);
+        clock.sleepUntil(Math.min(
+                startSeconds + fault.forSeconds(), context.getWorkload().getDurationSeconds()));
+        double endSeconds = clock.getRunSeconds();
+        countMajority(fault, -1, node);
+        // After a handoff the old cluster's operators are not started again.
+        boolean isInUse = cluster.listGenerations().contains(node.generation());
+        if (isInUse) {
+            undo.run();
+        }
+        setFaulty(node, false);
+        context.observations().addInterval(Metric.FAULT, startSeconds, endSeconds, 0);
+        if (isInUse) {
+            measureRejoin(node, endSeconds);
+        }
+    }
+
+    /** Returns what undoes the fault. */
+    private Runnable applyFault(Event.Fault fault, Node node, Path copyDirectory) {
+        return switch (fault.kind()) {
+            case PAUSE, POWER_LOSS -> {
+                processes.pauseNode(node);
+                yield fault.kind() == FaultKind.PAUSE
+                        ? () -> processes.resumeNode(node)
+                        : () -> processes.restartNode(node);
+            }
+            case ISOLATE -> {
+                NetworkFaults relays = Objects.requireNonNull(network);
+                relays.setIsolated(node, true);
+                yield () -> relays.setIsolated(node, false);
+            }
+            case SLOW_DISK -> new DiskThrottle(cluster, node, (long) (fault.diskMibPerSecond() * (1 << 20)))::close;
+            case KILL, STALE_DISK, LOSE_DISK -> {
+                cluster.killNode(node);
+                if (fault.kind() == FaultKind.STALE_DISK) {
+                    processes.restoreDisk(node, copyDirectory);
+                } else if (fault.kind() == FaultKind.LOSE_DISK) {
+                    processes.wipeDisk(node);
+                }
+                yield () -> cluster.startNode(node);
+            }
+        };
+    }
+
+    private void measureRejoin(Node node, double endSeconds) {
+        double undoneSeconds = clock.getRunSeconds();
+        double deadlineSeconds = context.getWorkload().getDurationSeconds() + REJOIN_TIMEOUT_SECONDS;
+        while (!monitor.hasRejoined(node, undoneSeconds)) {
+            if (isFaulty(node) || !cluster.listGenerations().contains(node.generation())) {
+                return;
+            }
+            if (clock.getRunSeconds() > deadlineSeconds) {
+                context.observations().addInterval(Metric.REJOIN, endSeconds, Double.POSITIVE_INFINITY, 0);
+                return;
+            }
+            RunClock.sleepSeconds(REJOIN_POLL_SECONDS);
+        }
+        context.observations().addInterval(Metric.REJOIN, endSeconds, clock.getRunSeconds(), 0);
+    }
+
+    private List<Node> resolveNodes(Event.Node role) {
+        int generation = role == Event.Node.CANDIDATE_FOLLOWER
+                ? monitor.getNewestRunningGeneration()
+                : monitor.getActiveGeneration();
+        List<Node> operators = Node.listOperators(context.deployment(), generation);
+        if (role == Event.Node.ALL) {
+            return operators;
+        }
+        if (role == Event.Node.CANDIDATE_FOLLOWER && generation == monitor.getActiveGeneration()) {
+            return List.of();
+        }
+        // The newest term's view decides, because a leader that is cut off may still claim the role.
+        int leaderId = monitor.getReports().values().stream()
+                .filter(report ->
+                        report.generation() == generation && report.log().leaderId() >= 0)
+                .max(Comparator.comparingLong(OperatorReport::term))
+                .map(report -> report.log().leaderId())
+                .orElse(-1);
+        List<Node> healthyNodes =
+                operators.stream().filter(node -> !isFaulty(node)).toList();
+        return Stream.concat(
+                        healthyNodes.stream().filter(node -> (node.id() == leaderId) == (role == Event.Node.LEADER)),
+                        // Without a majority there is no leader, and the remaining operator stands for both roles.
+                        healthyNodes.stream())
+                .limit(1)
+                .toList();
+    }
+
+    private synchronized void setFaulty(Node node, boolean isFaulty) {
+        if (isFaulty) {
+            faultyNodes.add(node);
+        } else {
+            faultyNodes.remove(node);
+        }
+    }
+
+    /** Records the intervals in which a majority is certainly down. A slow disk leaves its operator up. */
+    private synchronized void countMajority(Event.Fault fault, int change, Node node) {
+        if (fault.kind() == FaultKind.SLOW_DISK) {
+            return;
+        }
+        downCountsByNode.merge(node, change, Integer::sum);
+        List<Node> operators = Node.listOperators(context.deployment(), monitor.getActiveGeneration());
+        boolean hasMajority = 2
+                        * operators.stream()
+                                .filter(operator -> downCountsByNode.getOrDefault(operator, 0) == 0)
+                                .count()
+                > operators.size();
+        if (!hasMajority && Double.isNaN(majorityLossSeconds)) {
+            majorityLossSeconds = clock.getRunSeconds();
+        } else if (hasMajority && !Double.isNaN(majorityLossSeconds)) {
+            context.observations().addInterval(Metric.NO_MAJORITY, majorityLossSeconds, clock.getRunSeconds(), 0);
+            majorityLossSeconds = Double.NaN;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package com.lucerna.exchange.loadgen.run;
+
+import com.lucerna.exchange.loadgen.workload.Workload;
+import com.lucerna.exchange.protocol.Limits;
+
+/**
+ * How many processes and threads a run on one machine uses.
+ *
+ * @param threadCount the load threads of each worker
+ * @param isSpinning whether load threads and servers poll instead of blocking
+ */
+public record Topology(int gatewayCount, int shardCount, int workerCount, int threadCount, boolean isSpinning) {
+    /** A process may hold 20,000 sockets; this leaves room for those of a failed gateway. */
+    private static final int MAX_SESSIONS_PER_PROCESS = 13_000;
+    /** Reads are checked across gateways. */
+    private static final int MIN_GATEWAY_COUNT = 2;
+
+    private static final int CORES_PER_LOAD_THREAD = 4;
+    private static final int MESSAGES_PER_THREAD = 25_000;
+    private static final int MIN_SPINNING_CORE_COUNT = 24;
+    private static final int MIN_SPINNING_RATE = 100_000;
+
+    public static Topology chooseFor(Workload workload, int coreCount) {
+        int sessionCount =
+                workload.population().makerCount() + workload.population().traderCount();
+        int processCount = Math.ceilDiv(sessionCount, MAX_SESSIONS_PER_PROCESS);
+        int maxThreadCount = Math.max(1, coreCount / CORES_PER_LOAD_THREAD);
+        int threadCount = Math.clamp((long) Math.ceil(workload.getPeakRate() / MESSAGES_PER_THREAD), 1, maxThreadCount);
+        int gatewayCount = Math.max(MIN_GATEWAY_COUNT, processCount);
+        return new Topology(
+                gatewayCount,
+                Math.clamp(threadCount / gatewayCount, 1, Limits.MAX_SHARDS_PER_GATEWAY),
+                processCount,
+                Math.max(1, threadCount / processCount),
+                coreCount >= MIN_SPINNING_CORE_COUNT && workload.getPeakRate() >= MIN_SPINNING_RATE);
+    }
+}
