@@ -16,9 +16,13 @@ test("CCXT trades through the web API", async (context) => {
     LUCERNA_DIR: deployment.directory,
     NODE_EXTRA_CA_CERTS: join(deployment.directory, "ca.pem"),
   };
-  const child = spawn(process.execPath, ["--test-reporter=spec", join(ROOT, "acceptance", "ccxt-scenarios.js")], {
-    env,
-    stdio: ["ignore", 2, 2],
-  });
+  const child = spawn(
+    process.execPath,
+    ["--test", "--test-force-exit", "--test-reporter=spec", join(ROOT, "acceptance", "ccxt-scenarios.js")],
+    {
+      env,
+      stdio: ["ignore", 2, 2],
+    },
+  );
   assert.deepEqual(await once(child, "exit"), [0, null]);
 });
