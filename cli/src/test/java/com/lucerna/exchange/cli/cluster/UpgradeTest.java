@@ -15,6 +15,7 @@ import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
+import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -30,12 +32,17 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Upgrades of real processes while two traders place orders. Every acknowledged order must be open exactly once. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class UpgradeTest {
+    private static final long TAKER_FEE_PPM = 500;
     private static final long EPOCH_LENGTH_MS = 2000;
     /** The limits of a slow network, because the test may run eight operators on two cores. */
     private static final String SETTINGS = "[operator]\nhandoff_timeout_ms = 500\nhandoff_max_lag_ms = 500\n";
@@ -143,18 +150,7 @@ class UpgradeTest {
         // A planned stop hands leadership over, possibly to the divergent operator.
         cluster.stopNodes(List.of(cluster.waitForLeader()));
         exchange.waitUntilRecovered();
-        try (ExchangeClient seller = exchange.connectNewTrader()) {
-            long cashBefore = seller.getAccount().cash();
-            var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS + 1, 1);
-            try (ExchangeClient buyer = exchange.connectNewTrader()) {
-                assertThat(buyer.execute(new Commands().placeOrder(order)).isOk())
-                        .isTrue();
-                order.setLimit(TestExchange.MARKET_ID, Side.SELL, TestExchange.PRICE_TICKS + 1, 1);
-                assertThat(seller.execute(new Commands().placeOrder(order)).isOk())
-                        .isTrue();
-            }
-            assertThat(seller.getAccount().cash()).isLessThan(cashBefore);
-        }
+        assertThat(measureTakerFeePpm()).isEqualTo(TAKER_FEE_PPM);
         Waits.waitUntil(
                 "the outvoted operator follows again",
                 TestExchange.TIMEOUT,
@@ -164,6 +160,45 @@ class UpgradeTest {
                         .isPresent());
         assertThat(exchange.getDeployment().getSnapshotDirectory(divergent.getName()))
                 .isDirectoryContaining("glob:**divergence*");
+    }
+
+    /** Runs last, because this release cannot follow the next one. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void nextReleaseChangesTheFeeAndTheStateFormatAtTheHandoff() throws IOException {
+        JavaLauncher nextRelease = NextRelease.buildRelease(directory.resolve("next-release"));
+        List<Long> feesBeforeHandoffPpm = new ArrayList<>();
+        int green = new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), line -> {
+                    // The new build must replay this fill under the old rules.
+                    if (line.contains(UpgradeStatus.Stage.READY.name())) {
+                        feesBeforeHandoffPpm.add(measureTakerFeePpm());
+                    }
+                })
+                .upgradeOperators(3, nextRelease, NextRelease.RULES_VERSION);
+        assertThat(feesBeforeHandoffPpm).containsOnly(TAKER_FEE_PPM);
+        assertThat(measureTakerFeePpm()).isEqualTo(TAKER_FEE_PPM + NextRelease.TAKER_FEE_INCREASE_PPM);
+
+        waitUntilNothingIsAnnounced();
+        Node.listOperators(exchange.getDeployment(), green).forEach(cluster::killNode);
+        exchange.waitUntilRecovered();
+        assertThat(measureTakerFeePpm())
+                .as("after a restore from a snapshot in the new format")
+                .isEqualTo(TAKER_FEE_PPM + NextRelease.TAKER_FEE_INCREASE_PPM);
+    }
+
+    /** Trades above the traders' bids, and returns the taker's fee as a share of the notional. */
+    private static long measureTakerFeePpm() {
+        long priceTicks = TestExchange.PRICE_TICKS + 100;
+        long lots = 1000;
+        try (ExchangeClient maker = exchange.connectNewTrader();
+                ExchangeClient taker = exchange.connectNewTrader()) {
+            long cashBefore = taker.getAccount().cash();
+            var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, priceTicks, lots);
+            assertThat(maker.execute(new Commands().placeOrder(order)).isOk()).isTrue();
+            order.setLimit(TestExchange.MARKET_ID, Side.SELL, priceTicks, lots);
+            long notional = taker.execute(new Commands().placeOrder(order)).value();
+            return (cashBefore - taker.getAccount().cash()) * 1_000_000 / notional;
+        }
     }
 
     private static int runUpgrade(int operatorCount) {
