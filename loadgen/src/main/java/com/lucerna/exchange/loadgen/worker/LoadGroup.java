@@ -132,6 +132,12 @@ final class LoadGroup {
                 .thenApply(_ -> audit.addEvidence());
     }
 
+    /** Logs out, because a lost connection would cancel orders while other processes still read the final state. */
+    CompletableFuture<Boolean> logOutTraders() {
+        traders.forEach(trader -> trader.getSession().getSession().logOut());
+        return Futures.createCompleted();
+    }
+
     private boolean isDrained() {
         return Objects.requireNonNull(sender).getNextArrivalNs() == ArrivalSchedule.END_NS
                 && traders.stream()

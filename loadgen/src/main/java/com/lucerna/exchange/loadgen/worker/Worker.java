@@ -129,6 +129,7 @@ public final class Worker {
                     observerThread.submitTask(() -> observers.finishObserving(lastDepositNumber)),
                     STALL_TIMEOUT_SECONDS);
             runOnGroups(LoadGroup::auditAccounts);
+            runOnGroups(LoadGroup::logOutTraders);
             waitFor(observerThread.submitTask(observers::recordFinalState), STALL_TIMEOUT_SECONDS);
         } catch (StallException e) {
             context.getViolations().report(Promise.P8, "The final reads failed: " + e.getMessage());
