@@ -5,7 +5,6 @@ import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.state.HandoffPlan;
 import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.settlement.RegistryException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -73,9 +72,10 @@ public final class RegistryPoller implements Agent, RegistryFeed {
                 return 0;
             }
             isFailing = false;
-        } catch (RegistryException e) {
+        } catch (RuntimeException e) {
+            // Every operator makes the same calls, so no answer of the registry may stop the process.
             if (!isFailing) {
-                LOGGER.warn("deposits and announcements are delayed: {}", e.getMessage());
+                LOGGER.warn("deposits and announcements are delayed: {}", e.toString());
             }
             isFailing = true;
             nextPageCursor = Long.MAX_VALUE;

@@ -5,9 +5,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,8 +45,9 @@ final class RegistryRound implements Runnable {
             queuedCertificates.forEach(this::postCheckpoint);
             uncertifiedEpochs.forEach(epoch -> registry.findCheckpoint(epoch).ifPresent(registeredCertificates::add));
             registry.findLatestCheckpoint().ifPresent(registeredCertificates::add);
-        } catch (RegistryException | UncheckedIOException e) {
-            failure = e.getMessage();
+        } catch (RuntimeException e) {
+            // Every operator makes the same calls, so no answer of the registry may stop the process.
+            failure = e.toString();
         }
     }
 

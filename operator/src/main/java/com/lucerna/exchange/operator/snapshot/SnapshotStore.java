@@ -217,7 +217,7 @@ final class SnapshotStore {
             }
         }
         for (long epoch : List.copyOf(certificates.keySet())) {
-            if (!leavesEpochs.contains(epoch) && !isRelevant(epoch)) {
+            if (!leavesEpochs.contains(epoch) && !pinnedEpochs.contains(epoch) && !isRelevant(epoch)) {
                 volume.delete(getBaseName(epoch) + CERTIFICATE);
                 certificates.remove(epoch);
             }

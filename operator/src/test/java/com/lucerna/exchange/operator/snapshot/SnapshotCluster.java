@@ -46,7 +46,7 @@ final class SnapshotCluster implements AutoCloseable {
     boolean isRegistryUp = true;
     boolean isLogSpaceLow = true;
 
-    private final LoopbackNetworks networks = new LoopbackNetworks();
+    final LoopbackNetworks networks = new LoopbackNetworks();
     private long nowNs;
 
     /** One operator's volume and, while it runs, its agent. */
