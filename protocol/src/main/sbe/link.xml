@@ -125,9 +125,10 @@
   </sbe:message>
 
   <!-- ===== Peer port, within one cluster. Raft's own messages share the link ===== -->
-  <!-- The first frame of a link, then every 50 ms. -->
-  <sbe:message name="PeerClock" id="200">
+  <!-- The first frame of a link, then every 100 ms. canLead: the sender has a current state and log space. -->
+  <sbe:message name="PeerStatus" id="200">
     <field name="timeMs" id="1" type="int64"/>
+    <field name="canLead" id="2" type="Flag"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -12,6 +12,7 @@ import com.lucerna.exchange.operator.handoff.CandidateLinks;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
 import com.lucerna.exchange.operator.link.Frame;
+import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.MalformedFrameException;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.link.PeerLinks;
@@ -32,11 +33,12 @@ import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HashTieDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
-import com.lucerna.exchange.protocol.sbe.PeerClockDecoder;
-import com.lucerna.exchange.protocol.sbe.PeerClockEncoder;
+import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
+import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
 import java.time.Duration;
@@ -78,7 +80,7 @@ final class ConsensusAgent implements Agent {
     private final Sequencer sequencer;
     private final OutputReleaser releaser;
     private final AtomicBoolean isLogSpaceLow;
-    private final PeerClockEncoder clockEncoder = new PeerClockEncoder();
+    private final PeerStatusEncoder peerStatusEncoder = new PeerStatusEncoder();
     private Runnable reportUpdater = () -> {};
     private ServingStatus orderStatus;
     private volatile ServingStatus feedStatus;
@@ -257,7 +259,7 @@ final class ConsensusAgent implements Agent {
         if (nowNs - nextHousekeepingNs >= 0) {
             nextHousekeepingNs = nowNs + HOUSEKEEPING_INTERVAL_NS;
             for (int peerId = 0; peerId < spec.getOperatorCount(); peerId++) {
-                sendClock(peerId);
+                sendPeerStatus(peerId);
             }
             isLogSpaceLow.set(logSpace.isLow());
             pruneLog();
@@ -266,8 +268,11 @@ final class ConsensusAgent implements Agent {
         }
     }
 
-    private void sendClock(int peerId) {
-        peers.sendMessage(peerId, peers.beginMessage(clockEncoder).timeMs(logClock.getWallTimeMs()));
+    private void sendPeerStatus(int peerId) {
+        peers.beginMessage(peerStatusEncoder)
+                .timeMs(logClock.getWallTimeMs())
+                .canLead(FrameWriter.toFlag(isElectable && !logSpace.isClosedToPins()));
+        peers.sendMessage(peerId, peerStatusEncoder);
     }
 
     /** Prunes behind a checkpoint that a majority holds, except what a connected operator needs while space lasts. */
@@ -322,11 +327,11 @@ final class ConsensusAgent implements Agent {
 
     private final class PeerHandler implements OperatorLink.Handler {
         private final OutputHashDecoder hashDecoder = new OutputHashDecoder();
-        private final PeerClockDecoder clockDecoder = new PeerClockDecoder();
+        private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
 
         @Override
         public void onOpened(int peerId, Link link) {
-            sendClock(peerId);
+            sendPeerStatus(peerId);
             verifier.resetPeer(peerId);
             raft.onLinkOpened(peerId);
         }
@@ -339,10 +344,20 @@ final class ConsensusAgent implements Agent {
             }
             switch (frame.getTemplateId()) {
                 case OutputHashDecoder.TEMPLATE_ID -> verifier.onOutputHash(peerId, frame.decode(hashDecoder));
-                case PeerClockDecoder.TEMPLATE_ID ->
-                    logClock.recordPeerTime(peerId, frame.decode(clockDecoder).timeMs());
+                case PeerStatusDecoder.TEMPLATE_ID -> applyPeerStatus(peerId, frame.decode(statusDecoder));
                 case HashTieDecoder.TEMPLATE_ID -> verifier.onHashTie(peerId, frame.decode(new HashTieDecoder()));
                 default -> throw frame.createUnexpectedError();
+            }
+        }
+
+        private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
+            logClock.recordPeerTime(peerId, status.timeMs());
+            // A leader whose own disk is full would refuse orders that the others can still log.
+            if (status.canLead() == Flag.YES
+                    && logSpace.isClosedToNewOrders()
+                    && raft.canPropose()
+                    && raft.isVoter(peerId)) {
+                raft.transferLeadership(peerId);
             }
         }
 

@@ -20,6 +20,8 @@ public final class LogClock {
     private final long[] sortedOffsetsMs;
     private long lowerMedianMs;
     private long upperMedianMs;
+    private long slewStartTimeMs;
+    private long slewStartMonotonicMs;
 
     public LogClock(int operatorId, int operatorCount, EpochClock wallClock, NanoClock monotonicClock) {
         this.operatorId = operatorId;
@@ -27,6 +29,7 @@ public final class LogClock {
         this.monotonicClock = monotonicClock;
         offsetsMs = new long[operatorCount];
         sortedOffsetsMs = new long[operatorCount];
+        slewStartMonotonicMs = getMonotonicMs();
         Arrays.fill(offsetsMs, UNKNOWN);
         recordPeerTime(operatorId, wallClock.time());
     }
@@ -60,7 +63,16 @@ public final class LogClock {
             referenceMs = monotonicMs + upperMedianMs;
         }
         long ownMs = wallClock.time();
-        return Math.max(previousTimeMs, Math.abs(ownMs - referenceMs) <= TOLERANCE_MS ? ownMs : referenceMs);
+        long clockMs = Math.abs(ownMs - referenceMs) <= TOLERANCE_MS ? ownMs : referenceMs;
+        // A log that is ahead of the clocks advances at half speed until they catch up. If it stood still, no epoch
+        // would end.
+        long timeMs = Math.max(clockMs, slewStartTimeMs + (monotonicMs - slewStartMonotonicMs) / 2);
+        if (timeMs < previousTimeMs) {
+            slewStartTimeMs = previousTimeMs;
+            slewStartMonotonicMs = monotonicMs;
+            return previousTimeMs;
+        }
+        return timeMs;
     }
 
     /** Returns how far this operator's wall clock is ahead of the median. */

@@ -46,7 +46,11 @@ class LogClockTest {
     }
 
     @Test
-    void neverPrecedesThePreviousEntry() {
+    void advancesAtHalfSpeedWhileTheLogIsAheadOfTheClocks() {
         assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 100)).isEqualTo(TRUE_TIME_MS + 100);
+        elapsedMs = 80;
+        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 100)).isEqualTo(TRUE_TIME_MS + 140);
+        elapsedMs = 300;
+        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 140)).isEqualTo(TRUE_TIME_MS + 300);
     }
 }
