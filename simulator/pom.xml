@@ -11,4 +11,15 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-registry</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-checker</artifactId><version>${project.version}</version></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The injected faults make the servers log errors. -->
+          <environmentVariables><LUCERNA_LOG_LEVEL>OFF</LUCERNA_LOG_LEVEL></environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

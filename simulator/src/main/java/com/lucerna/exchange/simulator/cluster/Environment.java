@@ -7,6 +7,7 @@ import com.lucerna.exchange.simulator.runtime.Scheduler;
 
 /** What all servers of one run share. */
 public record Environment(
+        Shape shape,
         Scheduler scheduler,
         NetworkFabric fabric,
         Checks checks,

@@ -10,6 +10,7 @@ import com.lucerna.exchange.operator.snapshot.SnapshotSettings;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.engine.RepeatingEngine;
+import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedDisk;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
 import com.lucerna.exchange.storage.LogSettings;
@@ -26,29 +27,34 @@ import org.jspecify.annotations.Nullable;
 /** A production operator with its log disk and its snapshot disk. */
 public final class OperatorServer extends Server {
     private static final int MAX_ENTRY_BYTES = 72 << 10;
-    private static final long LOG_BUDGET_BYTES = 16 << 20;
+
     private static final int MAX_REGISTRY_CALL_NS = 20_000_000;
 
     private final OperatorSpec spec;
     private final LogSettings logSettings;
     private final boolean hasTwinEngine;
-    private final long syncNs;
+
     private final List<SimulatedDisk> disks;
     private List<MemoryVolume> diskImages;
-    private long extraSyncNs;
+    private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
+    private long extraLogSyncNs;
+    private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
     private @Nullable SegmentedLog log;
     private @Nullable DivergentEngine engine;
 
-    OperatorServer(Environment environment, OperatorSpec spec, long syncNs, boolean hasTwinEngine) {
+    OperatorServer(Environment environment, OperatorSpec spec) {
         super(
                 environment,
                 "operator-" + spec.getGeneration() + "-" + spec.operatorId(),
                 spec.getOwnConfig().host());
         this.spec = spec;
-        this.syncNs = syncNs;
-        this.hasTwinEngine = hasTwinEngine;
-        logSettings = LogSettings.createSmall(MAX_ENTRY_BYTES, LOG_BUDGET_BYTES);
+        // A twin would not share a planted bug, and would report it before the clients could.
+        hasTwinEngine = spec.operatorId() == 0
+                && scheduler.getRandom().nextBoolean()
+                && environment.plantedBug() == PlantedBug.NONE;
+        logSettings =
+                LogSettings.createSmall(MAX_ENTRY_BYTES, environment.shape().logBudgetBytes());
         RandomGenerator random = scheduler.getRandom().split();
         disks = List.of(
                 new SimulatedDisk(
@@ -75,7 +81,7 @@ public final class OperatorServer extends Server {
                         _ -> wake,
                         new FaultyLog(newLog, environment.plantedBug()),
                         newLog::getFreeBytes,
-                        LOG_BUDGET_BYTES,
+                        environment.shape().logBudgetBytes(),
                         disks.getLast(),
                         SnapshotSettings.DEFAULTS,
                         environment.identity().getSigningKey(spec.getGeneration(), spec.operatorId()),
@@ -88,18 +94,18 @@ public final class OperatorServer extends Server {
                         metrics));
         node.getAgents().forEach((role, agent) -> {
             switch (role) {
-                case SNAPSHOT -> process.addBlockingAgent(agent, this::drawSyncNs);
+                case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
                 case REGISTRY -> process.addBlockingAgent(agent, this::drawRegistryCallNs);
                 case MEMORY -> {}
                 default -> process.addAgent(agent);
             }
         });
-        process.addBlockingAgent(newLog.getWriterAgent(), this::drawSyncNs);
-        process.addBlockingAgent(newLog.getBackgroundAgent(), this::drawSyncNs);
+        process.addBlockingAgent(newLog.getWriterAgent(), () -> drawSyncNs(extraLogSyncNs));
+        process.addBlockingAgent(newLog.getBackgroundAgent(), () -> drawSyncNs(extraLogSyncNs));
     }
 
-    private long drawSyncNs() {
-        return 1 + scheduler.getRandom().nextLong(2 * (syncNs + extraSyncNs));
+    private long drawSyncNs(long extraSyncNs) {
+        return 1 + scheduler.getRandom().nextLong(2 * (environment.shape().syncNs() + extraSyncNs));
     }
 
     private long drawRegistryCallNs() {
@@ -112,6 +118,7 @@ public final class OperatorServer extends Server {
                 : productionEngine;
         var checked = new CheckedEngine(inner, environment.executions(), hasTwinEngine);
         engine = new DivergentEngine(checked);
+        engine.setPendingDivergence(initialDivergence);
         return engine;
     }
 
@@ -148,7 +155,7 @@ public final class OperatorServer extends Server {
     }
 
     /** Returns whether the running program found its log empty or damaged. */
-    boolean hasStartedWithLostLog() {
+    public boolean hasStartedWithLostLog() {
         return log != null && log.getDiskCondition() != DiskCondition.INTACT;
     }
 
@@ -164,9 +171,15 @@ public final class OperatorServer extends Server {
         return () -> disk.setPendingFault(SimulatedDisk.PendingFault.NONE);
     }
 
-    public Runnable slowDisks(long addedSyncNs) {
-        extraSyncNs += addedSyncNs;
-        return () -> extraSyncNs -= addedSyncNs;
+    /** Adds to the mean duration of a write on each disk until the returned action runs. */
+    public Runnable slowDisks(long logDelayMs, long snapshotDelayMs) {
+        addDiskDelays(logDelayMs, snapshotDelayMs);
+        return () -> addDiskDelays(-logDelayMs, -snapshotDelayMs);
+    }
+
+    private void addDiskDelays(long logDelayMs, long snapshotDelayMs) {
+        extraLogSyncNs += logDelayMs * Scheduler.NANOS_PER_MILLI;
+        extraSnapshotSyncNs += snapshotDelayMs * Scheduler.NANOS_PER_MILLI;
     }
 
     public Runnable fillDisks() {
@@ -190,17 +203,35 @@ public final class OperatorServer extends Server {
         return restart;
     }
 
-    public Runnable flipDiskBit() {
+    public Runnable flipLogBit() {
+        return flipBit(disks.getFirst());
+    }
+
+    public Runnable flipSnapshotBit() {
+        return flipBit(disks.getLast());
+    }
+
+    private Runnable flipBit(SimulatedDisk disk) {
         Runnable restart = cutPower();
-        scheduler.writeTrace(host + " has a flipped bit in "
-                + disks.get(scheduler.getRandom().nextInt(2)).flipRandomBit());
+        scheduler.writeTrace(host + " has a flipped bit in " + disk.flipRandomBit());
         return restart;
     }
 
     /** Makes the present engine diverge once, unless the returned action runs first. The operator must heal itself. */
     public Runnable diverge(DivergentEngine.Divergence divergence) {
+        environment.executions().expectDivergence();
         setPendingDivergence(divergence);
         return () -> setPendingDivergence(DivergentEngine.Divergence.NONE);
+    }
+
+    /** Makes every engine, restored ones too, get its first results wrong until the returned action runs. */
+    public Runnable divergeRepeatedly() {
+        Runnable disarm = diverge(DivergentEngine.Divergence.OUTPUT);
+        initialDivergence = DivergentEngine.Divergence.OUTPUT;
+        return () -> {
+            initialDivergence = DivergentEngine.Divergence.NONE;
+            disarm.run();
+        };
     }
 
     private void setPendingDivergence(DivergentEngine.Divergence divergence) {

@@ -91,6 +91,12 @@ public abstract class Server {
         return () -> addPauses(-1);
     }
 
+    public final void stallRandomThread(long durationMs) {
+        if (process != null) {
+            process.stallRandomThread(durationMs);
+        }
+    }
+
     private void addPauses(int count) {
         pauseCount += count;
         if (process != null) {

@@ -36,8 +36,7 @@ public final class SimulatedCluster {
     private long highestVerifiedIndex;
 
     /** Creates the operators and formats their disks, without starting them. */
-    public SimulatedCluster(
-            Environment environment, ClusterConfig config, @Nullable SimulatedCluster source, long syncNs) {
+    public SimulatedCluster(Environment environment, ClusterConfig config, @Nullable SimulatedCluster source) {
         this.environment = environment;
         this.config = config;
         for (int id = 0; id < config.operators().size(); id++) {
@@ -47,11 +46,7 @@ public final class SimulatedCluster {
                     source == null ? null : source.config,
                     id,
                     OperatorSettings.SMALL);
-            operators.add(new OperatorServer(
-                    environment,
-                    spec,
-                    syncNs,
-                    id == 0 && environment.scheduler().getRandom().nextBoolean()));
+            operators.add(new OperatorServer(environment, spec));
         }
         environment.fabric().addObserver((sender, _, buffer, offset, _) -> {
             if (!lostIndexes.isEmpty() && isVote(buffer, offset)) {

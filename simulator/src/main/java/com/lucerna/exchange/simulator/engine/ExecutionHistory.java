@@ -1,6 +1,7 @@
 package com.lucerna.exchange.simulator.engine;
 
 import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.check.Verdict;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +13,7 @@ public final class ExecutionHistory {
     private final Verdict verdict;
     private final Map<Long, Execution> executions = new HashMap<>();
     private boolean canRevokeCommits;
+    private boolean isDivergenceExpected;
 
     public ExecutionHistory(Verdict verdict) {
         this.verdict = verdict;
@@ -20,6 +22,17 @@ public final class ExecutionHistory {
     /** Ends the check: after a disk rollback, a batch that was executed but not released may be replaced. */
     public void allowRevokedCommits() {
         canRevokeCommits = true;
+    }
+
+    public void expectDivergence() {
+        isDivergenceExpected = true;
+    }
+
+    /** Checks that no operator was outvoted, unless one was made to diverge. */
+    public void checkDivergenceCount(OperatorReport report) {
+        if (report.execution().divergenceCount() > 0 && !isDivergenceExpected && !canRevokeCommits) {
+            verdict.report(Promise.P5, "operatorId=" + report.operatorId() + " was outvoted: " + report.alarms());
+        }
     }
 
     void addExecution(long position, long timeMs, int rulesVersion, int inputHash, int outputHash) {

@@ -120,6 +120,11 @@ public final class SimulatedProcess {
         wake();
     }
 
+    public void stallRandomThread(long durationMs) {
+        threads.get(scheduler.getRandom().nextInt(threads.size())).nextRunNs =
+                scheduler.getNowNs() + durationMs * Scheduler.NANOS_PER_MILLI;
+    }
+
     /** Ends the process; the kernel closes its connections. */
     public void kill() {
         if (isAlive) {

@@ -8,6 +8,8 @@ public enum Fault {
     TORN_WRITE(Target.OPERATOR),
     IO_ERROR(Target.OPERATOR),
     PAUSE(Target.OPERATOR),
+    /** One agent gets no CPU time while the others go on. */
+    STALL_THREAD(Target.OPERATOR),
     ISOLATE(Target.OPERATOR),
     /** The gateways still reach the operator. */
     ISOLATE_FROM_PEERS(Target.OPERATOR),
@@ -39,6 +41,8 @@ public enum Fault {
 
     CLIENT_PARTITION(Target.OTHER),
     CLIENT_RECONNECT(Target.OTHER),
+    /** One trader sends many batches at once, up to more than its rate limit. */
+    REQUEST_BURST(Target.OTHER),
     REGISTRY_OUTAGE(Target.OTHER),
     REGISTRY_LOST_REPLIES(Target.OTHER);
 
@@ -63,6 +67,11 @@ public enum Fault {
     /** Returns whether synced writes can vanish unnoticed; a flipped bit in the final write looks like a torn one. */
     boolean canRollBack() {
         return this == ROLL_BACK_DISK || this == FLIP_DISK_BIT;
+    }
+
+    /** Returns whether a trader can be left waiting for a gateway, or for a login that needs a majority. */
+    boolean delaysClients() {
+        return target == Target.GATEWAY || this == CLIENT_PARTITION || this == CLIENT_RECONNECT;
     }
 
     boolean losesData() {

@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
 /** Applies faults to a simulation. Each returns the action that ends it. */
 public final class FaultInjector {
 
+    private static final long MAX_THREAD_STALL_MS = 600;
+    private static final long MAX_BURST_BATCH_COUNT = 1_500;
     private static final long MAX_CLOCK_JUMP_MS = 86_400_000;
 
     private final Simulation simulation;
@@ -94,13 +96,22 @@ public final class FaultInjector {
                 fabric.resetConnections(operator.getHost(), _ -> random.nextBoolean());
                 yield () -> {};
             }
-            case SLOW_DISK -> operator.slowDisks(scheduler.drawLogUniform(5, 1_000) * Scheduler.NANOS_PER_MILLI);
+            case SLOW_DISK ->
+                operator.slowDisks(scheduler.drawLogUniform(1, 1_000), scheduler.drawLogUniform(1, 1_000));
+            case STALL_THREAD -> {
+                operator.stallRandomThread(scheduler.drawLogUniform(5, MAX_THREAD_STALL_MS));
+                yield () -> {};
+            }
+            case REQUEST_BURST -> {
+                simulation.workload.sendBurst((int) scheduler.drawLogUniform(10, MAX_BURST_BATCH_COUNT));
+                yield () -> {};
+            }
             case FULL_DISK -> operator.fillDisks();
             case CLOCK_FORWARD -> shiftClock(operator.getHost(), scheduler.drawLogUniform(10, MAX_CLOCK_JUMP_MS));
             case CLOCK_BACKWARD -> shiftClock(operator.getHost(), -scheduler.drawLogUniform(10, MAX_CLOCK_JUMP_MS));
             case WIPE_DISK -> operator.wipeDisks();
             case ROLL_BACK_DISK -> operator.rollBackDisks();
-            case FLIP_DISK_BIT -> operator.flipDiskBit();
+            case FLIP_DISK_BIT -> random.nextBoolean() ? operator.flipLogBit() : operator.flipSnapshotBit();
             case DIVERGE_OUTPUT -> operator.diverge(DivergentEngine.Divergence.OUTPUT);
             case DIVERGE_STATE -> operator.diverge(DivergentEngine.Divergence.STATE);
             case CLUSTER_POWER_LOSS -> cutClusterPower(cluster);

@@ -16,6 +16,12 @@ final class FaultSchedules {
     private static final int SINGLE_FAULT_COUNT = 4;
     private static final long MAX_FAULT_DURATION_MS = 3_500;
 
+    /** Exceeds the timeouts of links and of gateway shards. */
+    private static final long LONG_FAULT_DURATION_MS = 18_000;
+
+    /** While its gateway works, a request is answered this soon even without a majority (P10). */
+    static final long ANSWER_LIMIT_MS = 1_000;
+
     /** The required gap when a leader dies or freezes. */
     private static final long FAILOVER_GAP_LIMIT_MS = 300;
 
@@ -44,7 +50,7 @@ final class FaultSchedules {
             repair.run();
             simulation.waitUntilHealthy();
             // While one gateway is gone, all traders may happen to be waiting for it.
-            if (fault.getTarget() != Fault.Target.GATEWAY && fault != Fault.CLIENT_PARTITION) {
+            if (!fault.delaysClients()) {
                 long limitMs = FAILOVER_FAULTS.contains(fault) ? FAILOVER_GAP_LIMIT_MS : OTHER_GAP_LIMIT_MS;
                 simulation.checkGap(Promise.P8, "fault=" + fault, limitMs);
             }
@@ -67,10 +73,15 @@ final class FaultSchedules {
             }
         }
         long maxIntervalMs = scheduler.drawLogUniform(300, 2_000);
+        long maxDurationMs =
+                random.nextInt(8) == 0 ? LONG_FAULT_DURATION_MS : Math.min(MAX_FAULT_DURATION_MS, 2 * maxIntervalMs);
+        if (faults.stream().noneMatch(Fault::delaysClients)) {
+            simulation.workload.setAnswerLimitMs(ANSWER_LIMIT_MS);
+        }
         long endMs = durationMs;
         for (long timeMs = 0; timeMs < durationMs; timeMs += scheduler.drawLogUniform(5, maxIntervalMs)) {
             Fault fault = simulation.injector.pickElement(faults);
-            long faultDurationMs = scheduler.drawLogUniform(2, Math.min(MAX_FAULT_DURATION_MS, 2 * maxIntervalMs));
+            long faultDurationMs = scheduler.drawLogUniform(2, maxDurationMs);
             endMs = Math.max(endMs, timeMs + faultDurationMs);
             scheduler.scheduleAfterMs(timeMs, () -> {
                 SimulatedCluster cluster = simulation.injector.pickElement(simulation.listLiveClusters());

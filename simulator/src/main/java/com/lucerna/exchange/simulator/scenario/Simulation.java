@@ -4,6 +4,7 @@ import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
+import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.simulator.check.Checks;
@@ -13,6 +14,7 @@ import com.lucerna.exchange.simulator.cluster.ExchangeIdentity;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
+import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
 import com.lucerna.exchange.simulator.cluster.SimulatedRegistry;
 import com.lucerna.exchange.simulator.engine.ExecutionHistory;
@@ -25,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,6 @@ public final class Simulation {
 
     private final Scheduler scheduler;
     private final Verdict verdict;
-    private final long syncNs;
     private final List<SimulatedCluster> clusters = new ArrayList<>();
 
     /** The clusters that are not shut down, the active one among them. */
@@ -54,7 +54,6 @@ public final class Simulation {
     private Simulation(long seed, Shape shape, PlantedBug plantedBug, @Nullable PrintWriter trace) {
         scheduler = new Scheduler(seed, trace);
         scheduler.writeTrace(shape.toString());
-        syncNs = shape.syncNs();
         var fabric = new NetworkFabric(scheduler);
         fabric.setLatencyNs(shape.latencyNs());
         var checks = new Checks(scheduler);
@@ -64,31 +63,13 @@ public final class Simulation {
         var registry = new SimulatedRegistry(
                 identity, config, verdict, scheduler.getRandom().split());
         environment = new Environment(
-                scheduler, fabric, checks, new ExecutionHistory(verdict), identity, registry, plantedBug);
+                shape, scheduler, fabric, checks, new ExecutionHistory(verdict), identity, registry, plantedBug);
         activeCluster = addCluster(config, null);
         for (int index = 0; index < shape.shardCounts().size(); index++) {
             gateways.add(new GatewayServer(environment, index, () -> endpoints));
         }
-        workload = new Workload(scheduler, fabric, checks, identity, registry.getReliableAccess());
+        workload = new Workload(environment);
         injector = new FaultInjector(this);
-    }
-
-    /**
-     * The size and speed of a simulated exchange.
-     *
-     * @param shardCounts one element for each gateway
-     */
-    record Shape(int operatorCount, List<Integer> shardCounts, long epochLengthMs, long latencyNs, long syncNs) {
-        static Shape drawShape(long seed) {
-            var source = new Scheduler(~seed, null);
-            RandomGenerator random = source.getRandom();
-            return new Shape(
-                    random.nextInt(3) == 0 ? 5 : 3,
-                    random.ints(2, 1, 3).boxed().toList(),
-                    source.drawLogUniform(300, 2_000),
-                    source.drawLogUniform(30_000, 1_500_000),
-                    source.drawLogUniform(100_000, 2_000_000));
-        }
     }
 
     /** Runs one seed. With {@code trace}, it prints each fault, start and login. */
@@ -110,7 +91,17 @@ public final class Simulation {
             simulation.workload.setUpExchange();
             script.accept(simulation);
             simulation.waitUntilHealthy();
+            long epoch = simulation
+                    .activeCluster
+                    .listReports()
+                    .mapToLong(OperatorReport::epoch)
+                    .max()
+                    .orElseThrow();
             simulation.workload.checkFinalState();
+            simulation.waitUntil(
+                    "every operator to reproduce a checkpoint from epoch=" + epoch,
+                    () -> simulation.activeCluster.matchesAllReports(
+                            report -> report.snapshots().reproducedEpoch() >= epoch));
             return simulation.createResult(seed);
         } catch (Verdict.RunFailedException _) {
             simulation.traceReports();
@@ -150,7 +141,7 @@ public final class Simulation {
     }
 
     private SimulatedCluster addCluster(ClusterConfig config, @Nullable SimulatedCluster source) {
-        var cluster = new SimulatedCluster(environment, config, source, syncNs);
+        var cluster = new SimulatedCluster(environment, config, source);
         clusters.add(cluster);
         liveClusters.add(cluster);
         endpoints = clusters.stream().map(SimulatedCluster::getEndpoints).toList();
@@ -215,14 +206,19 @@ public final class Simulation {
         verdict.waitUntil(Promise.P8, description, HEALING_TIMEOUT_MS, condition);
     }
 
-    /** Waits until an order is acknowledged and every operator of the active cluster votes and has verified it. */
+    /** Waits until an order is acknowledged and every operator of the active cluster votes, has verified it and reaches every gateway. */
     void waitUntilHealthy() {
+        int shardCount = environment.shape().shardCounts().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
         workload.placeRestingOrders(1);
         long position = environment.checks().history.getAcknowledgedPosition();
         waitUntil(
                 "every operator to recover and verify position=" + position,
-                () -> activeCluster.matchesAllReports(
-                        report -> report.hasRecovered() && report.verifiedPosition() >= position));
+                () -> activeCluster.matchesAllReports(report -> report.hasRecovered()
+                        && report.verifiedPosition() >= position
+                        && report.connectedShardCount() == shardCount));
+        activeCluster.listReports().forEach(environment.executions()::checkDivergenceCount);
     }
 
     /** Checks the longest acknowledgment gap since its measurement was restarted. */

@@ -103,7 +103,7 @@ final class Upgrade {
             long epochLengthMs = simulation.environment.identity().getConfig().epochLengthMs();
             long remainingMs = epochLengthMs - (Scheduler.START_EPOCH_MS + scheduler.getNowMs()) % epochLengthMs;
             simulation.runForMs(
-                    Math.max(0, remainingMs - (step == Step.BEFORE_BOUNDARY ? scheduler.drawLogUniform(1, 200) : 2)));
+                    Math.max(0, remainingMs - (step == Step.BEFORE_BOUNDARY ? scheduler.drawLogUniform(3, 200) : 2)));
         }
         scheduler.runUntil(
                 () -> isReached.getAsBoolean() || hasPhase(blue, HandoffPhase.ABORTED), Simulation.HEALING_TIMEOUT_MS);

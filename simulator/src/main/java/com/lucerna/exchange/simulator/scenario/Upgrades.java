@@ -3,7 +3,6 @@ package com.lucerna.exchange.simulator.scenario;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
-import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.EnumSet;
 import java.util.List;
@@ -30,6 +29,11 @@ final class Upgrades {
     }
 
     private static final long GAP_LIMIT_MS = 1_000;
+
+    /** Exceeds the time that blue waits for green after SEAL. */
+    private static final long MIN_FAULT_DURATION_MS = 300;
+
+    private static final long MAX_FAULT_DURATION_MS = 4_000;
     private static final long MIXED_DURATION_MS = 6_000;
 
     /** After green's report these take the active cluster's majority away, so only healing ends the gap. */
@@ -41,26 +45,28 @@ final class Upgrades {
     static void runWithStepFaults(Simulation simulation) {
         for (int remaining = simulation.environment.scheduler().getRandom().nextInt(1, 4); remaining > 0; remaining--) {
             HandoffFault fault = simulation.injector.pickElement(List.of(HandoffFault.values()));
-            runUpgrade(simulation, fault, simulation.injector.pickElement(List.of(Upgrade.Step.values())));
+            Upgrade.Step step = simulation.injector.pickElement(List.of(Upgrade.Step.values()));
+            runUpgrade(simulation, fault, step, simulation.injector.pickElement(List.of(0, 0, 0, 1, 2, 4)));
         }
     }
 
-    /** Runs one upgrade with {@code fault} at {@code step}, and returns whether green took over. */
-    static boolean runUpgrade(Simulation simulation, HandoffFault fault, Upgrade.Step step) {
+    /** Runs one upgrade with {@code fault} starting {@code delayMs} after {@code step}. Returns whether green took over. */
+    static boolean runUpgrade(Simulation simulation, HandoffFault fault, Upgrade.Step step, long delayMs) {
         Scheduler scheduler = simulation.environment.scheduler();
         var upgrade = new Upgrade(simulation, drawOperatorCount(simulation));
         simulation.environment.checks().gaps.restartMeasurement();
+        simulation.workload.setAnswerLimitMs(FaultSchedules.ANSWER_LIMIT_MS);
+        long initialRefusedCount = simulation.workload.getRefusedCount();
+        long initialDisconnectCount = simulation.workload.getDisconnectCount();
         if (fault != HandoffFault.GREEN_ABSENT) {
             upgrade.startGreen();
         }
         upgrade.announce();
         upgrade.runToStep(step);
-        if (scheduler.getRandom().nextBoolean()) {
-            simulation.runForMs(scheduler.getRandom().nextLong(4));
-        }
+        simulation.runForMs(delayMs);
         scheduler.writeTrace("FAULT " + fault + " at " + step);
         Runnable repair = injectFault(simulation, upgrade, fault);
-        simulation.runForMs(scheduler.drawLogUniform(200, 4_000));
+        simulation.runForMs(scheduler.drawLogUniform(MIN_FAULT_DURATION_MS, MAX_FAULT_DURATION_MS));
         scheduler.writeTrace("REPAIR " + fault);
         repair.run();
         boolean isCommitted = upgrade.waitForOutcome();
@@ -69,8 +75,17 @@ final class Upgrades {
         if (!isCommitted || !MAJORITY_FAULTS.contains(fault)) {
             simulation.checkGap(Promise.P9, "fault=" + fault + " step=" + step, GAP_LIMIT_MS);
         }
-        if (fault == HandoffFault.NONE && !isCommitted) {
-            simulation.environment.checks().verdict.report(Promise.P9, "an upgrade without a fault was aborted");
+        long refusedCount = simulation.workload.getRefusedCount() - initialRefusedCount;
+        long disconnectCount = simulation.workload.getDisconnectCount() - initialDisconnectCount;
+        if (fault == HandoffFault.NONE && (!isCommitted || refusedCount > 0 || disconnectCount > 0)) {
+            simulation
+                    .environment
+                    .checks()
+                    .verdict
+                    .report(
+                            Promise.P9,
+                            "an upgrade without a fault had isCommitted=" + isCommitted + " refusedCount="
+                                    + refusedCount + " disconnectCount=" + disconnectCount);
         }
         return isCommitted;
     }
@@ -78,13 +93,12 @@ final class Upgrades {
     private static Runnable injectFault(Simulation simulation, Upgrade upgrade, HandoffFault fault) {
         return switch (fault) {
             case NONE, GREEN_ABSENT -> () -> {};
-            case GREEN_SLOW ->
-                applyToAll(upgrade.green, operator -> operator.slowDisks(400 * Scheduler.NANOS_PER_MILLI));
+            case GREEN_SLOW -> applyToAll(upgrade.green, operator -> operator.slowDisks(400, 400));
             case GREEN_DIVERGENT -> {
-                Runnable disarm =
-                        applyToAll(upgrade.green, operator -> operator.diverge(DivergentEngine.Divergence.OUTPUT));
+                Runnable disarm = applyToAll(upgrade.green, OperatorServer::divergeRepeatedly);
+                simulation.workload.sendBurst(1);
                 // Once green has taken over, a majority of it that agrees on a wrong result is beyond any check.
-                upgrade.runToStep(Upgrade.Step.BLUE_SEALED);
+                upgrade.runToStep(Upgrade.Step.BLUE_COMMITTED);
                 disarm.run();
                 yield () -> {};
             }

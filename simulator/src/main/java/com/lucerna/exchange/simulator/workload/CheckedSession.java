@@ -45,7 +45,7 @@ final class CheckedSession implements SessionListener {
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Read(byte[] query, boolean isLinearizable, long positionAtSend, ReadHandler handler) {}
+    private record Read(byte[] query, long positionAtSend, ReadHandler handler) {}
 
     final ExchangeSession session;
     final HistoryChecker.SessionChecker checker;
@@ -93,16 +93,14 @@ final class CheckedSession implements SessionListener {
     }
 
     /** Sends a read; {@link #retryRefusedReads} repeats it until it is answered. */
-    void read(byte[] query, boolean isLinearizable, ReadHandler handler) {
-        reads.put(
-                session.read(query),
-                new Read(query, isLinearizable, checks.history.getAcknowledgedPosition(), handler));
+    void read(byte[] query, ReadHandler handler) {
+        reads.put(session.read(query), new Read(query, checks.history.getAcknowledgedPosition(), handler));
     }
 
     void retryRefusedReads() {
         for (int remaining = refusedReads.size(); remaining > 0; remaining--) {
             Read read = refusedReads.remove();
-            read(read.query(), read.isLinearizable(), read.handler());
+            read(read.query(), read.handler());
         }
     }
 
@@ -175,15 +173,8 @@ final class CheckedSession implements SessionListener {
     @Override
     public void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {
         Read read = requireNonNull(reads.remove(readId), "a read was answered twice");
-        if (read.isLinearizable()) {
-            checker.checkReadPosition(position, read.positionAtSend());
-        }
-        // Only the final reads are public ones, and they must reflect all that was acknowledged.
-        if (position < read.positionAtSend()) {
-            refusedReads.add(read);
-        } else {
-            read.handler().onReply(buffer, offset);
-        }
+        checker.checkReadPosition(position, read.positionAtSend());
+        read.handler().onReply(buffer, offset);
     }
 
     @Override

@@ -36,7 +36,7 @@ import org.agrona.DirectBuffer;
 /** One account that sends random commands and reads, and follows the markets' streams and its own. */
 final class Trader implements SessionListener {
     static final long MID_PRICE_TICKS = 10_000;
-    private static final int MAX_PENDING_REQUESTS = 400;
+
     private static final int MAX_PENDING_READS = 8;
 
     final int accountId;
@@ -71,9 +71,7 @@ final class Trader implements SessionListener {
     }
 
     void sendRandomBatch() {
-        if (client.getPendingRequestCount() > MAX_PENDING_REQUESTS) {
-            return;
-        }
+
         for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
             addRandomCommand();
         }
@@ -157,7 +155,6 @@ final class Trader implements SessionListener {
             if (result.code() == ResultCode.OK && client.getPendingReadCount() < MAX_PENDING_READS) {
                 client.read(
                         Queries.encodeOrderQuery(orderId, ""),
-                        true,
                         (buffer, offset) -> checkClosed(orderId, buffer, offset));
             }
         });
@@ -193,7 +190,7 @@ final class Trader implements SessionListener {
 
     void readAccount(Consumer<AccountState> handler) {
         long acknowledgedTotal = getWithdrawnTotalAt(Long.MAX_VALUE);
-        client.read(Queries.encodeAccountQuery(), true, (buffer, offset) -> {
+        client.read(Queries.encodeAccountQuery(), (buffer, offset) -> {
             AccountState account = AccountState.decode(buffer, offset);
             if (account.withdrawnTotal() < acknowledgedTotal) {
                 client.report(

@@ -10,6 +10,7 @@ import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.client.OrderBookReplica;
 import com.lucerna.exchange.client.Queries;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.SessionGroup;
@@ -17,9 +18,12 @@ import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.check.Checks;
+import com.lucerna.exchange.simulator.cluster.Environment;
 import com.lucerna.exchange.simulator.cluster.ExchangeIdentity;
 import com.lucerna.exchange.simulator.runtime.Host;
 import com.lucerna.exchange.simulator.runtime.NetworkFabric;
@@ -48,6 +52,7 @@ public final class Workload {
     private static final int ADMIN_KEY_ID = 1;
     private static final int ORACLE_ID = FIRST_TRADER_ID + TRADER_COUNT;
     private static final int DEPTH_LEVEL_COUNT = 100;
+    private static final int MAX_PENDING_REQUESTS = 400;
     private static final int MAX_PENDING_RESTING_ORDERS = 50;
     private static final long STEP_TIMEOUT_MS = 20_000;
     private static final long RETRY_INTERVAL_MS = 20;
@@ -69,12 +74,13 @@ public final class Workload {
     private long answerLimitMs = DEFAULT_ANSWER_LIMIT_MS;
     private boolean isTrading;
 
-    public Workload(
-            Scheduler scheduler, NetworkFabric fabric, Checks checks, ExchangeIdentity identity, Registry registry) {
-        this.scheduler = scheduler;
-        this.checks = checks;
-        this.random = scheduler.getRandom().split();
-        maxIntervalMs = scheduler.drawLogUniform(8, 60);
+    public Workload(Environment environment) {
+        scheduler = environment.scheduler();
+        checks = environment.checks();
+        random = scheduler.getRandom().split();
+        maxIntervalMs = environment.shape().maxSendIntervalMs();
+        NetworkFabric fabric = environment.fabric();
+        ExchangeIdentity identity = environment.identity();
         List<SessionGroup> groups = List.of(startClientProcess(fabric), startClientProcess(fabric));
         signer = new AdminSigner(
                 identity.getConfig().exchangeId(),
@@ -90,7 +96,7 @@ public final class Workload {
                     createOptions(identity, accountId).withCancelOnDisconnect(accountId == FIRST_TRADER_ID + 1);
             traders.add(new Trader(scheduler, checks, groups.get(accountId / 2 % groups.size()), options, accountId));
         }
-        treasury = new Treasury(registry, checks, random, traders);
+        treasury = new Treasury(environment.registry().getReliableAccess(), checks, random, traders);
         repeatAction(
                 () -> RETRY_INTERVAL_MS,
                 () -> listSessions().forEach(session -> {
@@ -152,8 +158,13 @@ public final class Workload {
         traders.forEach(Trader::connect);
         waitUntil("all logins", () -> listSessions().allMatch(client -> client.session.hasLoggedIn()));
         submitUntilAcknowledged(oracle, this::createPriceReport);
+        waitForDeposits();
         for (Trader trader : traders) {
-            repeatWhileTrading(maxIntervalMs, trader::sendRandomBatch);
+            repeatWhileTrading(maxIntervalMs, () -> {
+                if (trader.client.getPendingRequestCount() < MAX_PENDING_REQUESTS) {
+                    trader.sendRandomBatch();
+                }
+            });
         }
         repeatWhileTrading(200, () -> oracle.submit(createPriceReport(), List.of(_ -> {})));
         repeatWhileTrading(400, treasury::makeRandomTransfer);
@@ -201,15 +212,22 @@ public final class Workload {
     }
 
     private void submitUntilAcknowledged(CheckedSession client, Supplier<Commands> command) {
+        submitUntilAcknowledged(client, command, () -> {});
+    }
+
+    private void submitUntilAcknowledged(CheckedSession client, Supplier<Commands> command, Runnable action) {
         List<ResultCode> codes = new ArrayList<>();
         waitUntil("an acknowledgment", () -> {
             if (codes.isEmpty() && client.getPendingRequestCount() == 0) {
-                client.submit(command.get(), List.of(result -> codes.add(result.code())));
+                client.submit(command.get(), List.of(result -> {
+                    codes.add(result.code());
+                    action.run();
+                }));
             }
             return !codes.isEmpty();
         });
         if (codes.getFirst() != ResultCode.OK) {
-            throw new IllegalStateException("a set-up command got code=" + codes.getFirst());
+            throw new IllegalStateException("a scripted command got code=" + codes.getFirst());
         }
     }
 
@@ -226,6 +244,34 @@ public final class Workload {
             return orderIds.size() >= orderCount;
         });
         return orderIds;
+    }
+
+    /** Cancels an order of {@link #placeRestingOrders}, and runs {@code action} at the instant of the acknowledgment. */
+    public void cancelRestingOrder(long orderId, Runnable action) {
+        submitUntilAcknowledged(traders.getFirst().client, () -> new Commands().cancelOrder(orderId), action);
+    }
+
+    /** Returns the ids of the bids in the market of {@link #placeRestingOrders}, in priority order. */
+    public List<Long> readBidIds() {
+        var book = new OrderBookReplica(1);
+        byte[] cursor = new byte[0];
+        do {
+            byte[] query = Queries.encodeBookQuery(1, Queries.MAX_PAGE_SIZE, cursor);
+            cursor = waitForReply(reply -> administrator.read(
+                    query,
+                    (buffer, offset) ->
+                            reply.accept(book.addPage(Messages.wrapDecoder(new BookReplyDecoder(), buffer, offset)))));
+        } while (cursor.length > 0);
+        return book.listOrders(Side.BUY).stream()
+                .map(OrderBookReplica.RestingOrder::orderId)
+                .toList();
+    }
+
+    public void sendBurst(int batchCount) {
+        Trader trader = traders.get(random.nextInt(traders.size()));
+        for (int count = 0; count < batchCount; count++) {
+            trader.sendRandomBatch();
+        }
     }
 
     public void setTrading(boolean newIsTrading) {
@@ -280,8 +326,7 @@ public final class Workload {
         placeRestingOrders(1);
         long position = checks.history.getAcknowledgedPosition();
         waitUntil("a checkpoint after position=" + position, () -> treasury.getCheckpointPosition() >= position);
-        long depositedTotal = treasury.getDepositedTotal();
-        waitUntil("the credit of all deposits", () -> readStatistics().depositedTotal() == depositedTotal);
+        waitForDeposits();
         ExchangeStatistics statistics = readStatistics();
         checkBalances(statistics);
         checkStreams();
@@ -292,10 +337,14 @@ public final class Workload {
         return statistics;
     }
 
+    private void waitForDeposits() {
+        waitUntil(
+                "the credit of all deposits", () -> readStatistics().depositedTotal() == treasury.getDepositedTotal());
+    }
+
     private ExchangeStatistics readStatistics() {
         return waitForReply(reply -> administrator.read(
                 Queries.encodeExchangeQuery(),
-                false,
                 (buffer, offset) -> reply.accept(ExchangeStatistics.decode(buffer, offset))));
     }
 
@@ -329,7 +378,6 @@ public final class Workload {
             waitUntil("the last event of marketId=" + marketId, () -> {
                 Depth depth = waitForReply(reply -> administrator.read(
                         Queries.encodeDepthQuery(marketId, DEPTH_LEVEL_COUNT),
-                        false,
                         (buffer, offset) -> reply.accept(Depth.decode(buffer, offset))));
                 if (traders.stream().allMatch(trader -> trader.getMarketSequence(marketId) == depth.sequence())) {
                     checks.events.checkFinalDepth(depth, DEPTH_LEVEL_COUNT);

@@ -1,0 +1,184 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
+import static com.lucerna.exchange.simulator.scenario.Scripts.listHosts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failures that other replicated systems have had, as scripts. Every run also checks all promises. */
+class KnownFailuresTest {
+    private static final long LONG_EPOCH_MS = 15_000;
+
+    @ParameterizedTest(name = "hasFlippedBit={0}")
+    @ValueSource(booleans = {false, true})
+    void acknowledgedOrdersSurvivePowerLossOfAllOperators(boolean hasFlippedBit) {
+        assertPasses(3, LONG_EPOCH_MS, simulation -> {
+            List<Long> orderIds = simulation.workload.placeRestingOrders(10_000);
+            OperatorServer leader = getLeader(simulation);
+            Runnable restart = injectOnAll(simulation, OperatorServer::cutPower);
+            if (hasFlippedBit) {
+                leader.flipLogBit().run();
+            }
+            restart.run();
+            simulation.runForMs(1);
+
+            assertThat(leader.hasStartedWithLostLog()).isEqualTo(hasFlippedBit);
+            assertThat(simulation.workload.readBidIds()).isEqualTo(orderIds);
+        });
+    }
+
+    @Test
+    void newLeaderServesNoStaleRead() {
+        assertPasses(5, 1_000, simulation -> {
+            List<Long> orderIds = simulation.workload.placeRestingOrders(7);
+
+            simulation.workload.cancelRestingOrder(orderIds.removeLast(), () -> {
+                Runnable restart = getLeader(simulation).cutPower();
+                simulation.environment.scheduler().scheduleAfterMs(1_000, restart);
+            });
+
+            assertThat(simulation.workload.readBidIds()).isEqualTo(orderIds);
+        });
+    }
+
+    @Test
+    void restartedFollowerNeverExecutesUncommittedEntries() {
+        assertPasses(5, LONG_EPOCH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.runForMs(200);
+            OperatorServer leader = getLeader(simulation);
+            List<OperatorServer> followers = listFollowers(simulation);
+            OperatorServer follower = followers.getFirst();
+            Runnable heal = simulation.injector.partitionHosts(
+                    listHosts(List.of(leader, follower)), listHosts(followers.subList(1, 4)));
+            simulation.runForMs(80);
+            long commitIndex = leader.createReport().log().commitIndex();
+            assertThat(follower.createReport().log().durableIndex()).isGreaterThan(commitIndex + 5);
+
+            follower.kill().run();
+            simulation.workload.placeRestingOrders(5);
+
+            assertThat(follower.createReport().log().executedIndex()).isLessThanOrEqualTo(commitIndex);
+            heal.run();
+        });
+    }
+
+    @Test
+    void snapshotsAgreeWhileLeaderAdmitsLoginsPastEpochEnd() {
+        RunResult result = assertPasses(3, 300, simulation -> {
+            simulation.workload.setTrading(true);
+            for (int count = 0; count < 700; count++) {
+                simulation.workload.reconnectRandomTrader();
+                simulation.runForMs(3);
+            }
+            simulation.waitUntilHealthy();
+            assertThat(simulation.getActiveCluster().listReports())
+                    .allMatch(report -> report.snapshots().reproducedEpoch() >= 6);
+
+            // A snapshot that reflected a later entry would make the replay differ from the first execution.
+            injectOnAll(simulation, OperatorServer::kill).run();
+        });
+        assertThat(result.checkpointCount()).isGreaterThanOrEqualTo(6);
+    }
+
+    @Test
+    void slowSnapshotCausesNoElectionAndNoGap() {
+        assertPasses(3, 1_000, simulation -> {
+            simulation.workload.setTrading(true);
+            long term = getLeader(simulation).createReport().term();
+            simulation.environment.checks().gaps.restartMeasurement();
+
+            Runnable repair = injectOnAll(simulation, operator -> operator.slowDisks(0, 1_000));
+            simulation.waitUntil(
+                    "a slow snapshot",
+                    () -> simulation
+                            .getActiveCluster()
+                            .matchesAllReports(report -> report.snapshots().lastSaveDurationMs() > 3_000));
+            repair.run();
+
+            assertThat(getLeader(simulation).createReport().term()).isEqualTo(term);
+            simulation.checkGap(Promise.P8, "a slow snapshot", 25);
+        });
+    }
+
+    @ParameterizedTest(name = "isRestoredFromCheckpoint={0}")
+    @ValueSource(booleans = {false, true})
+    void resendAfterFailoverTakesEffectOnce(boolean isRestoredFromCheckpoint) {
+        assertPasses(3, 300, simulation -> {
+            Scheduler scheduler = simulation.environment.scheduler();
+            OperatorServer leader = getLeader(simulation);
+            Runnable unblock = simulation.injector.blockRoutes(
+                    simulation.getActiveCluster().listHosts(), listHosts(simulation.gateways));
+            long requestCount = leader.createReport().execution().requestCount();
+            long epoch = leader.createReport().epoch();
+            long failureDelayMs = isRestoredFromCheckpoint ? 700 : 20;
+            scheduler.scheduleAfterMs(failureDelayMs, () -> {
+                assertThat(leader.createReport().execution().requestCount()).isEqualTo(requestCount + 5);
+                if (isRestoredFromCheckpoint) {
+                    assertThat(leader.createReport().snapshots().certifiedEpoch())
+                            .isGreaterThan(epoch);
+                }
+                Runnable restart = isRestoredFromCheckpoint
+                        ? injectOnAll(simulation, OperatorServer::cutPower)
+                        : leader.cutPower();
+                unblock.run();
+                scheduler.scheduleAfterMs(200, restart);
+            });
+
+            List<Long> orderIds = simulation.workload.placeRestingOrders(5);
+
+            assertThat(orderIds).containsExactly(1L, 2L, 3L, 4L, 5L);
+            assertThat(simulation.workload.readBidIds()).isEqualTo(orderIds);
+        });
+    }
+
+    @Test
+    void wipedOperatorAndLaggingOperatorElectNobody() {
+        assertPasses(3, LONG_EPOCH_MS, simulation -> {
+            List<Long> orderIds = simulation.workload.placeRestingOrders(400);
+            OperatorServer leader = getLeader(simulation);
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable startLagging = followers.getLast().kill();
+            orderIds.addAll(simulation.workload.placeRestingOrders(100));
+
+            Runnable startLeader = leader.kill();
+            followers.getFirst().wipeDisks().run();
+            startLagging.run();
+            simulation.runForMs(1_000);
+            long refusedCount = simulation.workload.getRefusedCount();
+            simulation.workload.sendBurst(5);
+            simulation.runForMs(4_000);
+
+            assertThat(simulation.getActiveCluster().findLeader()).isNull();
+            assertThat(simulation.workload.getRefusedCount()).isGreaterThanOrEqualTo(refusedCount + 5);
+            startLeader.run();
+            assertThat(simulation.workload.readBidIds()).isEqualTo(orderIds);
+        });
+    }
+
+    @Test
+    void writesSucceedAfterRepeatedRestartsWithoutCheckpoint() {
+        assertPasses(3, LONG_EPOCH_MS, simulation -> {
+            List<Long> orderIds = new ArrayList<>();
+            for (int round = 0; round < 5; round++) {
+                orderIds.addAll(simulation.workload.placeRestingOrders(100));
+                injectOnAll(simulation, OperatorServer::kill).run();
+            }
+
+            assertThat(simulation.workload.readBidIds()).hasSize(500).isEqualTo(orderIds);
+            assertThat(getLeader(simulation).createReport().snapshots().savedEpoch())
+                    .isZero();
+        });
+    }
+}

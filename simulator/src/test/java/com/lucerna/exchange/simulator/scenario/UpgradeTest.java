@@ -1,0 +1,66 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.simulator.scenario.Upgrade.Step;
+import com.lucerna.exchange.simulator.scenario.Upgrades.HandoffFault;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each run also checks that one cluster is active at the end, nothing is lost, and the gap stays under 1 s. */
+class UpgradeTest {
+    private static final long EPOCH_LENGTH_MS = 300;
+
+    @Test
+    void threeUpgradesInRowKeepGapUnder50Ms() {
+        RunResult result = assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            for (int count = 0; count < 3; count++) {
+                Upgrades.runUpgrade(simulation, HandoffFault.NONE, Step.ANNOUNCED, 0);
+                simulation.checkGap(Promise.P9, "no fault", 50);
+            }
+        });
+        assertThat(result.committedUpgradeCount()).isEqualTo(3);
+        assertThat(result.refusedCount()).isZero();
+    }
+
+    @ParameterizedTest(name = "{0} at {1}")
+    @CsvSource(textBlock = """
+            GREEN_ABSENT,         BEFORE_ANNOUNCEMENT, false
+            GREEN_SLOW,           ANNOUNCED,           false
+            GREEN_DIVERGENT,      BEFORE_BOUNDARY,     false
+            GREEN_KILLED,         BLUE_SEALED,         false
+            CLUSTERS_PARTITIONED, BLUE_SEALED,         false
+            CANCELLED,            ANNOUNCED,           false
+            GREEN_KILLED,         BLUE_COMMITTED,      true
+            CLUSTERS_PARTITIONED, BLUE_COMMITTED,      true
+            CANCELLED,            BLUE_COMMITTED,      true
+            REGISTRY_DOWN,        BEFORE_BOUNDARY,     true
+            """)
+    void faultDecidesOutcomeAndNextAttemptSucceeds(HandoffFault fault, Step step, boolean isCommitExpected) {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+
+            assertThat(Upgrades.runUpgrade(simulation, fault, step, 0)).isEqualTo(isCommitExpected);
+            assertThat(Upgrades.runUpgrade(simulation, HandoffFault.NONE, step, 0))
+                    .isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BLUE_LEADER_KILLED", "BLUE_LEADER_PAUSED", "GREEN_LEADER_KILLED", "GREEN_LEADER_PAUSED"})
+    void survivesLeaderFailureAtEveryStep(HandoffFault fault) {
+        RunResult result = assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            for (Step step : Step.values()) {
+                Upgrades.runUpgrade(simulation, fault, step, 0);
+            }
+        });
+        assertThat(result.committedUpgradeCount() + result.abortedUpgradeCount())
+                .isEqualTo(Step.values().length);
+    }
+}
