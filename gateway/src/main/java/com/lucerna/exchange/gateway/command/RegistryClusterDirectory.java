@@ -48,6 +48,7 @@ final class RegistryClusterDirectory implements ClusterDirectory {
     private final Supplier<ClusterHistory> registry;
     private final StateFile<Saved> cacheFile;
     private final Map<Integer, Cluster> configuredClusters = new HashMap<>();
+    private final Map<Integer, Long> fileTimesMs = new HashMap<>();
     private List<Cluster> registeredClusters;
     private boolean isRegistryFailing;
     private volatile List<ClusterEndpoints> endpoints = List.of();
@@ -112,9 +113,15 @@ final class RegistryClusterDirectory implements ClusterDirectory {
                 .filter(generation -> generation >= minGeneration)
                 .toList();
         configuredClusters.keySet().retainAll(generations);
+        fileTimesMs.keySet().retainAll(generations);
         for (int generation : generations) {
-            ClusterDescription description = DeploymentIdentities.describeCluster(deployment.loadCluster(generation));
-            configuredClusters.put(generation, convertCluster(description, ClusterRecord.State.PENDING));
+            long modifiedTimeMs = deployment.getClusterFile(generation).toFile().lastModified();
+            if (!Long.valueOf(modifiedTimeMs).equals(fileTimesMs.get(generation))) {
+                ClusterDescription description =
+                        DeploymentIdentities.describeCluster(deployment.loadCluster(generation));
+                configuredClusters.put(generation, convertCluster(description, ClusterRecord.State.PENDING));
+                fileTimesMs.put(generation, modifiedTimeMs);
+            }
         }
     }
 
