@@ -3,82 +3,22 @@ package com.lucerna.exchange.operator.replay;
 import com.lucerna.exchange.engine.StateRecord;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.MessageDecoders;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
-import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
-import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
-import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
-import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
-import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
-import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
-import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
-import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
-import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
-import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
-import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
-import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
-import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
-import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
-import com.lucerna.exchange.protocol.sbe.ResultDecoder;
-import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
-import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
-import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
-import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
-import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
-import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Turns the engine's inputs and outputs into records with named fields. */
 final class MessageText {
-    /** Template ids are unique across the trading and input schemas. */
-    private static final Map<Integer, Supplier<MessageDecoderFlyweight>> DECODERS_BY_TEMPLATE =
-            Stream.<Supplier<MessageDecoderFlyweight>>of(
-                            PlaceOrderDecoder::new,
-                            PlaceConditionalOrderDecoder::new,
-                            CancelOrderDecoder::new,
-                            AmendOrderDecoder::new,
-                            MassCancelDecoder::new,
-                            SetDeadManSwitchDecoder::new,
-                            WithdrawDecoder::new,
-                            ReportPricesDecoder::new,
-                            AdministerDecoder::new,
-                            ResultDecoder::new,
-                            BookEventDecoder::new,
-                            TradeEventDecoder::new,
-                            PriceEventDecoder::new,
-                            FundingEventDecoder::new,
-                            OrderEventDecoder::new,
-                            FillEventDecoder::new,
-                            BalanceEventDecoder::new,
-                            SourceInputDecoder::new,
-                            LoginInputDecoder::new,
-                            RequestsInputDecoder::new,
-                            DisconnectInputDecoder::new,
-                            DepositInputDecoder::new,
-                            ShardLostInputDecoder::new,
-                            LoginOutputDecoder::new,
-                            RequestsIgnoredOutputDecoder::new,
-                            SessionEndedOutputDecoder::new)
-                    .collect(Collectors.toMap(factory -> factory.get().sbeTemplateId(), Function.identity()));
-
     /** The text of a generated decoder is {@code [Name](header):field=value|field=value}. */
     private static final Pattern DECODER_TEXT = Pattern.compile("\\[(\\w+)]\\(.*?\\):(.*)", Pattern.DOTALL);
 
@@ -152,13 +92,11 @@ final class MessageText {
 
     private static StateRecord describeMessage(DirectBuffer buffer, int offset, int length, int index) {
         int templateId = Messages.getTemplateId(buffer, offset);
-        Supplier<MessageDecoderFlyweight> factory = DECODERS_BY_TEMPLATE.get(templateId);
         try {
-            Matcher text = DECODER_TEXT.matcher(
-                    factory == null
-                            ? ""
-                            : Messages.wrapDecoder(factory.get(), new UnsafeBuffer(buffer, offset, length), 0)
-                                    .toString());
+            Matcher text = DECODER_TEXT.matcher(MessageDecoders.createDecoder(templateId)
+                    .map(decoder -> Messages.wrapDecoder(decoder, new UnsafeBuffer(buffer, offset, length), 0)
+                            .toString())
+                    .orElse(""));
             if (text.matches()) {
                 return new StateRecord(text.group(1), index, parseFields(text.group(2), "\\|"));
             }
