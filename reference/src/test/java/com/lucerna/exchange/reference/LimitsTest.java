@@ -140,6 +140,16 @@ final class LimitsTest extends ScenarioSupport {
         driver.executeInputs(encodeUnconfirmed.apply(0));
         assertThat(takeMessages(ResultDecoder.class).getFirst().value()).isEqualTo(1);
         assertThat(driver.queryAccount(A).withdrawnTotal()).isEqualTo(Limits.SESSION_WINDOW_SIZE);
+
+        for (int confirmedCount : List.of(255, 256)) {
+            driver.executeInputs(Inputs.encodeRequests(
+                    login.sessionId(),
+                    login.connectionId(),
+                    frame,
+                    input -> input.firstSequence(Limits.SESSION_WINDOW_SIZE + 1)
+                            .unconfirmedCount(Limits.SESSION_WINDOW_SIZE - confirmedCount)));
+            assertThat(takeMessages(ResultDecoder.class)).hasSize(confirmedCount == 256 ? 256 : 0);
+        }
     }
 
     @Test
