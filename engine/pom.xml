@@ -6,5 +6,6 @@
   <description>The deterministic state machine: books, accounts, margin, funding, liquidation and sessions</description>
   <dependencies>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-protocol</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId></dependency>
   </dependencies>
 </project>

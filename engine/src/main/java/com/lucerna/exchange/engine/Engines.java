@@ -4,6 +4,8 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 
 /** Creates and restores engines. */
 public final class Engines {
+    private static final int WARM_UP_BATCH_COUNT = 10_000;
+
     private Engines() {}
 
     /** Returns an engine in the genesis state. It costs well under a millisecond and a few hundred KiB. */
@@ -11,6 +13,18 @@ public final class Engines {
         ExchangeState state = new ExchangeState(RulesVersion.checkSupported(rulesVersion));
         state.applyGenesis(genesis);
         return new TradingEngine(state, verifier);
+    }
+
+    /**
+     * Runs about 200,000 commands of every kind on a scratch engine, which takes about a second of CPU time. Call it once
+     * when the process starts, so that the order path is compiled before traffic arrives and a first checkpoint or
+     * liquidation does not deoptimize it.
+     */
+    public static void warmUpCompiler() {
+        Genesis genesis = new Genesis("warm-up", new byte[Genesis.PUBLIC_KEY_LENGTH], 1);
+        try (Engine engine = createEngine(genesis, (_, _, _) -> true, RulesVersion.CURRENT)) {
+            new WarmUpHistory(engine).executeBatches(WARM_UP_BATCH_COUNT);
+        }
     }
 
     /** Starts rebuilding an engine from the chunks of a {@link FrozenState}. */

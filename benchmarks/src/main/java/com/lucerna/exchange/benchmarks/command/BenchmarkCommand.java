@@ -92,9 +92,7 @@ public final class BenchmarkCommand implements Subcommand {
         StressBenchmark.measureStress(seed, restingOrderCount, breachCount, cancelCount, out);
     }
 
-    @Command(
-            name = "determinism",
-            description = "Compares one fill-heavy history in three differently configured JVMs.")
+    @Command(name = "determinism", description = "Compares one fill-heavy history in differently configured JVMs.")
     int compareJvms(@Option(names = "--fills", defaultValue = "1000000000") long fillCount)
             throws IOException, InterruptedException {
         checkPositive("--fills", fillCount);

@@ -6,26 +6,34 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Executes one fill-heavy history in separate, differently configured JVMs, and compares outputs and states. */
 public final class DeterminismRun {
     private static final int CHECKPOINT_COUNT = 20;
     private static final int BATCH_SIZE = 500;
 
-    private record Variant(boolean isRestoring, List<String> jvmOptions) {}
+    /** A JVM configuration, and the number of checkpoints that it takes part in. */
+    private record Variant(boolean isRestoring, int checkpointCount, List<String> jvmOptions) {}
 
+    /** By descending checkpoint count. The C1 compiler alone is too slow for the whole history. */
     private static final List<Variant> VARIANTS = List.of(
-            new Variant(false, List.of("-XX:+UseZGC", "-Xmx4g")),
-            new Variant(false, List.of("-XX:+UseSerialGC", "-Xmx256m", "-XX:TieredStopAtLevel=1")),
-            new Variant(true, List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:-TieredCompilation", "-XX:-UseCompressedOops")));
+            new Variant(false, CHECKPOINT_COUNT, List.of("-XX:+UseZGC", "-Xmx4g")),
+            new Variant(
+                    false,
+                    CHECKPOINT_COUNT,
+                    List.of("-XX:+UseSerialGC", "-Xmx256m", "-XX:-DoEscapeAnalysis", "-XX:LoopUnrollLimit=0")),
+            new Variant(
+                    true,
+                    CHECKPOINT_COUNT,
+                    List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:-TieredCompilation", "-XX:-UseCompressedOops")),
+            new Variant(false, 2, List.of("-XX:+UseParallelGC", "-Xmx512m", "-XX:TieredStopAtLevel=1")));
 
     private DeterminismRun() {}
 
-    /** Returns whether every JVM reported the same output hash and state digest at each checkpoint. */
+    /** Returns whether every JVM reported the same output checksum and state digest at each checkpoint. */
     public static boolean compareVariants(long seed, long fillCount, PrintWriter out)
             throws IOException, InterruptedException {
         List<Process> processes = new ArrayList<>();
@@ -36,14 +44,15 @@ public final class DeterminismRun {
             }
             for (int i = 0; i < CHECKPOINT_COUNT; i++) {
                 List<String> lines = new ArrayList<>();
-                for (Process process : processes) {
-                    lines.add(process.inputReader(StandardCharsets.UTF_8).readLine());
+                for (int j = 0; j < VARIANTS.size() && i < VARIANTS.get(j).checkpointCount(); j++) {
+                    lines.add(
+                            processes.get(j).inputReader(StandardCharsets.UTF_8).readLine());
                 }
                 if (lines.contains(null) || lines.stream().distinct().count() != 1) {
                     out.println("the JVMs differ or failed: " + lines);
                     return false;
                 }
-                out.println("equal: " + lines.getFirst());
+                out.println("equal in " + lines.size() + " JVMs: " + lines.getFirst());
             }
             return true;
         } finally {
@@ -65,24 +74,26 @@ public final class DeterminismRun {
                 DeterminismRun.class.getName(),
                 Long.toString(seed),
                 Long.toString(fillCount),
-                Boolean.toString(variant.isRestoring())));
+                Boolean.toString(variant.isRestoring()),
+                Integer.toString(variant.checkpointCount())));
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
     }
 
-    /** Runs one variant and prints a line at each checkpoint. The arguments are seed, fillCount and isRestoring. */
+    /** Runs one variant and prints a line at each checkpoint. The arguments are seed, fillCount, isRestoring and checkpointCount. */
     public static void main(String[] arguments) {
         long fillCount = Long.parseLong(arguments[1]);
         boolean isRestoring = Boolean.parseBoolean(arguments[2]);
-        MessageDigest outputDigest = Snapshots.createDigest();
+        int checkpointCount = Integer.parseInt(arguments[3]);
+        CRC32C outputChecksum = new CRC32C();
         try (ExchangeDriver driver = new ExchangeDriver(null)) {
             Workload workload = new FillHeavyWorkload(driver, Long.parseLong(arguments[0]));
             workload.setUp();
-            for (int checkpoint = 1; checkpoint <= CHECKPOINT_COUNT && !System.out.checkError(); checkpoint++) {
+            for (int checkpoint = 1; checkpoint <= checkpointCount && !System.out.checkError(); checkpoint++) {
                 while (driver.queryExchange().fillCount() < fillCount * checkpoint / CHECKPOINT_COUNT) {
                     workload.executeBatch(BATCH_SIZE);
-                    outputDigest.update(
+                    outputChecksum.update(
                             driver.getOutput().getArray(), 0, driver.getOutput().getLength());
                 }
                 Engine engine = driver.getEngine();
@@ -92,11 +103,11 @@ public final class DeterminismRun {
                 }
                 ExchangeReplyDecoder exchange = driver.queryExchange();
                 System.out.printf(
-                        "fill_count=%d liquidation_count=%d deleverage_count=%d output_hash=%s state_digest=%s%n",
+                        "fill_count=%d liquidation_count=%d deleverage_count=%d output_crc32c=%08x state_digest=%s%n",
                         exchange.fillCount(),
                         exchange.liquidationCount(),
                         exchange.deleverageCount(),
-                        HexFormat.of().formatHex(outputDigest.digest()),
+                        outputChecksum.getValue(),
                         Snapshots.computeDigest(driver.getEngine().freeze()));
             }
         }

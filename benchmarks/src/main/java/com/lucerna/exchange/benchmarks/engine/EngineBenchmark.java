@@ -1,6 +1,7 @@
 package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.OutputBuffer;
 import java.io.PrintWriter;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ public final class EngineBenchmark {
                     ? new ExchangeCoreWorkload(driver, seed, restingOrderCount)
                     : new ReferenceWorkload(driver, seed, restingOrderCount, coldPercent, hasClientOrderIds);
             out.println(this);
+            Engines.warmUpCompiler();
             return RecordedRun.recordRun(workloadFactory, commandCount, batchSize, out);
         }
     }

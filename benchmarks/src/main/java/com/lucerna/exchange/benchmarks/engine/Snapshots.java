@@ -37,7 +37,7 @@ final class Snapshots {
         }
     }
 
-    static MessageDigest createDigest() {
+    private static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

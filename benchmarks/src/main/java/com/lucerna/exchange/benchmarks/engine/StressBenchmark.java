@@ -1,6 +1,7 @@
 package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import java.io.PrintWriter;
 import org.HdrHistogram.Histogram;
@@ -20,6 +21,7 @@ public final class StressBenchmark {
     /** Runs a price gap that puts {@code breachCount} accounts under maintenance margin, and then mass cancels. */
     public static void measureStress(
             long seed, long restingOrderCount, int breachCount, long cancelCount, PrintWriter out) {
+        Engines.warmUpCompiler();
         try (ExchangeDriver driver = new ExchangeDriver(null)) {
             MemoryMaintainer.runMaintained(driver.getEngine(), () -> {
                 ReferenceWorkload workload = new ReferenceWorkload(driver, seed, restingOrderCount, 12, false);

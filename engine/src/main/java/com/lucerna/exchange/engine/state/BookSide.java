@@ -13,7 +13,7 @@ import com.lucerna.exchange.engine.memory.Table;
 public final class BookSide {
     public static final int NO_LEVEL = 0;
 
-    private static final int RECENT_PAGE_COUNT = 512;
+    private static final int RECENT_PAGE_COUNT = 128;
 
     private final long keyPrefix;
     /** The rank of a price is the price XOR this mask. */
@@ -151,7 +151,7 @@ public final class BookSide {
             pageIndex = pages.createPage(keyPrefix | (rank - slot));
             pageByFirstRank.addEntry(rank - slot, 0, pageIndex);
         }
-        LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), 1 << slot);
+        LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), 1L << slot);
         pages.addToLevelCount(1);
         int levelId = pageIndex << LevelPages.SLOT_BITS | slot;
         if (rank < bestRank) {
@@ -164,7 +164,7 @@ public final class BookSide {
     private void closeLevel(int levelId) {
         int pageIndex = levelId >>> LevelPages.SLOT_BITS;
         pages.addToLevelCount(-1);
-        if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1 << (levelId & LevelPages.SLOT_MASK))) == 0) {
+        if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1L << (levelId & LevelPages.SLOT_MASK))) == 0) {
             int rank = getRank(levelId);
             recentPages[(rank >>> LevelPages.SLOT_BITS) & (RECENT_PAGE_COUNT - 1)] = 0;
             pageByFirstRank.removeEntry(rank & ~LevelPages.SLOT_MASK, 0);
@@ -183,10 +183,10 @@ public final class BookSide {
     }
 
     private int findLevelIdInPage(int pageIndex, int firstSlot) {
-        int occupiedSlots = LevelPages.OCCUPIED_SLOTS.get(pages.getPage(pageIndex)) & (-1 << firstSlot);
-        return occupiedSlots == 0
+        long occupiedSlots = LevelPages.OCCUPIED_SLOTS.get(pages.getPage(pageIndex)) & (-1L << firstSlot);
+        return occupiedSlots == 0 || firstSlot > LevelPages.SLOT_MASK
                 ? NO_LEVEL
-                : pageIndex << LevelPages.SLOT_BITS | Integer.numberOfTrailingZeros(occupiedSlots);
+                : pageIndex << LevelPages.SLOT_BITS | Long.numberOfTrailingZeros(occupiedSlots);
     }
 
     private int getRank(int levelId) {

@@ -7,25 +7,25 @@ import org.agrona.UnsafeApi;
 /** Operations on a client order id in memory: 36 bytes, of which the unused ones are zero. */
 public final class ClientOrderIds {
     private static final int LAST_WORD_OFFSET = 32;
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private ClientOrderIds() {}
 
-    /** Copies {@code length} bytes and pads them. Returns false if they are too many or not printable ASCII. */
+    /**
+     * Copies {@code length} bytes and pads them to 40; it reads 40 too. Returns false if they are too many or are not all
+     * from 0x21 to 0x7E.
+     */
     public static boolean loadId(long source, int length, long target) {
-        if (length > Limits.MAX_CLIENT_ORDER_ID_LENGTH) {
-            return false;
+        long violations = 0;
+        for (int offset = 0; offset <= LAST_WORD_OFFSET; offset += Long.BYTES) {
+            int halfBitCount = Math.max(0, Math.min(length - offset, Long.BYTES)) * (Byte.SIZE / 2);
+            long mask = ~(-1L << halfBitCount << halfBitCount);
+            long word = UnsafeApi.getLong(source + offset) & mask;
+            UnsafeApi.putLong(target + offset, word);
+            // The top bit of a byte is set in one of the three terms unless the byte is in range.
+            violations |= (word | (word + EACH_BYTE) | ~(word + (0x80 - 0x21) * EACH_BYTE)) & mask;
         }
-        for (int offset = 0; offset < LAST_WORD_OFFSET; offset += Long.BYTES) {
-            UnsafeApi.putLong(target + offset, 0);
-        }
-        UnsafeApi.putInt(target + LAST_WORD_OFFSET, 0);
-        int violations = 0;
-        for (int i = 0; i < length; i++) {
-            byte character = UnsafeApi.getByte(source + i);
-            UnsafeApi.putByte(target + i, character);
-            violations |= (character - 0x21) | (0x7E - character);
-        }
-        return violations >= 0;
+        return length <= Limits.MAX_CLIENT_ORDER_ID_LENGTH && (violations & (EACH_BYTE << 7)) == 0;
     }
 
     public static void copyId(long source, long target) {

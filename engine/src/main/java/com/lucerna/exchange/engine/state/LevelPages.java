@@ -11,18 +11,18 @@ import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 
 /**
- * The price levels of all books, in pages of 16 adjacent prices. A hash index finds a page, so an order at a price that
- * is in use touches no tree. A level's id is its page's index times 16 plus its slot. All of it is derived state.
+ * The price levels of all books, in pages of 64 adjacent prices. A hash index finds a page, so an order at a price that
+ * is in use touches no tree. A level's id is its page's index times 64 plus its slot. All of it is derived state.
  */
 final class LevelPages {
-    static final int SLOT_BITS = 4;
+    static final int SLOT_BITS = 6;
     static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
 
     private static final Layout PAGE = new Layout("level page", 32);
     /** The book side's id and the page's first rank, in the high and low halves. */
     static final Field.Int64 KEY = PAGE.addInt64("key");
     /** Bit {@code slot} is set if that level has an order. */
-    static final Field.Int32 OCCUPIED_SLOTS = PAGE.addInt32("occupiedSlots");
+    static final Field.Int64 OCCUPIED_SLOTS = PAGE.addInt64("occupiedSlots");
 
     private static final int LEVEL_BYTES = 16;
     static final Field.Int64 TOTAL_LOTS = new Field.Int64("totalLots", 0);
@@ -32,7 +32,7 @@ final class LevelPages {
             OrderRecord.LEVEL_PREVIOUS,
             OrderRecord.LEVEL_NEXT);
 
-    private static final int MAX_PAGE_COUNT = (1 << 27) - 1;
+    private static final int MAX_PAGE_COUNT = (1 << 25) - 1;
 
     private final Table pages;
     private final Region levels;

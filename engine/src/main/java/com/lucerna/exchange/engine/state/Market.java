@@ -16,8 +16,7 @@ public final class Market {
     public final long unit;
 
     private final Table table;
-    private final BookSide bids;
-    private final BookSide asks;
+    private final BookSide[] bookBySide;
     private final SortedIndex risingTriggers;
     private final SortedIndex fallingTriggers;
     private final SortedIndex longQueue;
@@ -32,8 +31,7 @@ public final class Market {
     Market(Table table, long record, BookSide bids, BookSide asks, Table treeNodes, Table queueNodes) {
         this.table = table;
         this.record = record;
-        this.bids = bids;
-        this.asks = asks;
+        bookBySide = new BookSide[] {bids, asks};
         id = MarketRecord.MARKET_ID.get(record);
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
@@ -48,7 +46,7 @@ public final class Market {
     }
 
     public BookSide getBook(int side) {
-        return side == Sides.BUY ? bids : asks;
+        return bookBySide[side];
     }
 
     /** Returns the untriggered orders of one kind. The key is (trigger price times the kind's sign, order id). */

@@ -14,7 +14,6 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -26,8 +25,6 @@ import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Verifies and executes the administrator's signed command lists. */
 final class Administration {
@@ -38,7 +35,7 @@ final class Administration {
     private static final long MAX_GRACE_MS = 3_600_000;
 
     private final ExchangeState state;
-    private final UnsafeBuffer inputBytes;
+    private final InputBuffer input;
     private final SignatureVerifier verifier;
     private final Connections connections;
     private final PriceOracle oracle;
@@ -60,15 +57,14 @@ final class Administration {
         this.oracle = oracle;
         this.funding = funding;
         this.events = events;
-        inputBytes = input.bytes;
+        this.input = input;
         listing = new MarketListing(state, funding);
     }
 
-    /** Handles the well-formed Administer at {@code offset}. */
-    ResultCode executeCommands(int senderKeyId, int offset, CommandResult result) {
-        AdministerDecoder administer = wrapDecoder(new AdministerDecoder(), offset);
-        int listOffset = administer.limit() + AdministerDecoder.commandsHeaderLength();
-        int commandCount = MessageList.countMessages(inputBytes, listOffset, administer.commandsLength());
+    /** Handles the well-formed Administer at {@code message}. */
+    ResultCode executeCommands(int senderKeyId, long message, CommandResult result) {
+        AdministerDecoder administer = input.wrapDecoder(new AdministerDecoder(), message);
+        int commandCount = input.countNestedMessages(message);
         if (commandCount < 0) {
             return ResultCode.MALFORMED;
         }
@@ -79,16 +75,13 @@ final class Administration {
             return ResultCode.BAD_SIGNATURE;
         }
         GlobalRecord.ADMIN_SEQUENCE.set(state.global, administer.adminSequence());
-        for (int i = 0, itemOffset = listOffset; i < commandCount; i++) {
-            ResultCode code = executeCommand(
-                    senderKeyId,
-                    itemOffset + MessageList.LENGTH_BYTES,
-                    MessageList.getMessageLength(inputBytes, itemOffset));
+        long command = WireFields.getTail(message) + Short.BYTES + MessageList.LENGTH_BYTES;
+        for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
+            ResultCode code = executeCommand(senderKeyId, command);
             if (code != ResultCode.OK) {
                 return code;
             }
             result.setValue(i + 1);
-            itemOffset = MessageList.getNextItemOffset(inputBytes, itemOffset);
         }
         return ResultCode.OK;
     }
@@ -103,26 +96,30 @@ final class Administration {
         return verifier.verifySignature(genesis.getAdminPublicKey(), message, signature);
     }
 
-    private ResultCode executeCommand(int senderKeyId, int offset, int length) {
-        return switch (MessageFormat.classifyMessage(MessageFormat.Role.ADMIN_COMMAND, inputBytes, offset, length)) {
-            case SetAccountDecoder.TEMPLATE_ID -> setAccount(wrapDecoder(new SetAccountDecoder(), offset));
-            case IssueKeyDecoder.TEMPLATE_ID -> issueKey(wrapDecoder(new IssueKeyDecoder(), offset));
+    private ResultCode executeCommand(int senderKeyId, long message) {
+        return switch (MessageFormat.classifyMessage(
+                MessageFormat.Role.ADMIN_COMMAND, message, WireFields.ITEM_LENGTH.get(message))) {
+            case SetAccountDecoder.TEMPLATE_ID -> setAccount(input.wrapDecoder(new SetAccountDecoder(), message));
+            case IssueKeyDecoder.TEMPLATE_ID -> issueKey(input.wrapDecoder(new IssueKeyDecoder(), message));
             case RevokeKeyDecoder.TEMPLATE_ID ->
-                revokeKey(wrapDecoder(new RevokeKeyDecoder(), offset).keyId(), senderKeyId);
-            case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(wrapDecoder(new SetMarketDecoder(), offset));
-            case SetMarketModeDecoder.TEMPLATE_ID -> setMarketMode(wrapDecoder(new SetMarketModeDecoder(), offset));
-            case SettleFundingDecoder.TEMPLATE_ID -> settleFunding(wrapDecoder(new SettleFundingDecoder(), offset));
+                revokeKey(input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
+            case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(input.wrapDecoder(new SetMarketDecoder(), message));
+            case SetMarketModeDecoder.TEMPLATE_ID ->
+                setMarketMode(input.wrapDecoder(new SetMarketModeDecoder(), message));
+            case SettleFundingDecoder.TEMPLATE_ID ->
+                settleFunding(input.wrapDecoder(new SettleFundingDecoder(), message));
             case SetEpochScheduleDecoder.TEMPLATE_ID ->
-                setEpochSchedule(wrapDecoder(new SetEpochScheduleDecoder(), offset));
+                setEpochSchedule(input.wrapDecoder(new SetEpochScheduleDecoder(), message));
             case SetWithdrawalsPausedDecoder.TEMPLATE_ID -> {
                 GlobalRecord.ARE_WITHDRAWALS_PAUSED.set(
                         state.global,
-                        wrapDecoder(new SetWithdrawalsPausedDecoder(), offset).isPausedRaw());
+                        input.wrapDecoder(new SetWithdrawalsPausedDecoder(), message)
+                                .isPausedRaw());
                 yield ResultCode.OK;
             }
             case SetDisconnectGraceDecoder.TEMPLATE_ID ->
-                setDisconnectGrace(
-                        wrapDecoder(new SetDisconnectGraceDecoder(), offset).graceMs());
+                setDisconnectGrace(input.wrapDecoder(new SetDisconnectGraceDecoder(), message)
+                        .graceMs());
             default -> ResultCode.MALFORMED;
         };
     }
@@ -217,9 +214,5 @@ final class Administration {
 
     static boolean isInRange(long value, long minValue, long maxValue) {
         return value >= minValue && value <= maxValue;
-    }
-
-    private <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder, int offset) {
-        return Messages.wrapDecoder(decoder, inputBytes, offset);
     }
 }

@@ -6,7 +6,6 @@ import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
@@ -14,7 +13,6 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
 public final class BatchExecutor {
@@ -69,7 +67,7 @@ public final class BatchExecutor {
     /** See {@link Engine#execute}. */
     public void executeBatch(
             long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output) {
-        input.loadBytes(inputs, offset, length);
+        long list = input.loadBytes(inputs, offset, length);
         events.setOutput(output);
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
@@ -77,8 +75,8 @@ public final class BatchExecutor {
 
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
-        if (MessageList.countMessages(input.bytes, 0, length) > 0) {
-            executeInputs(length);
+        if (input.countMessages(list, length) > 0) {
+            executeInputs(list + MessageList.LENGTH_BYTES, list + length);
         }
         remover.removeDueOrders();
         triggers.fireDueOrders();
@@ -100,32 +98,28 @@ public final class BatchExecutor {
                 state.markets.getNextFundingTimeMs());
     }
 
-    private void executeInputs(int length) {
+    private void executeInputs(long firstMessage, long endMessage) {
         shardId = 0;
-        for (int itemOffset = 0, prefetchedOffset = 0; itemOffset < length; ) {
-            if (itemOffset == prefetchedOffset) {
-                prefetchedOffset = prefetcher.prefetchInputs(itemOffset, length);
+        for (long message = firstMessage; message < endMessage; ) {
+            long windowEnd = prefetcher.prefetchInputs(message, endMessage);
+            for (; message < windowEnd; message = WireFields.getNextMessage(message)) {
+                executeInput(message);
             }
-            int messageLength = MessageList.getMessageLength(input.bytes, itemOffset);
-            executeInput(itemOffset + MessageList.LENGTH_BYTES, messageLength);
-            itemOffset += MessageList.LENGTH_BYTES + messageLength;
         }
     }
 
-    private void executeInput(int offset, int length) {
-        UnsafeBuffer bytes = input.bytes;
-        switch (MessageFormat.classifyMessage(MessageFormat.Role.INPUT, bytes, offset, length)) {
-            case RequestsInputDecoder.TEMPLATE_ID -> sequencer.handleRequests(offset, shardId);
+    private void executeInput(long message) {
+        switch (MessageFormat.classifyMessage(MessageFormat.Role.INPUT, message, WireFields.ITEM_LENGTH.get(message))) {
+            case RequestsInputDecoder.TEMPLATE_ID -> sequencer.handleRequests(message, shardId);
             case SourceInputDecoder.TEMPLATE_ID ->
-                shardId = Messages.wrapDecoder(source, bytes, offset).shardId();
-            case LoginInputDecoder.TEMPLATE_ID ->
-                connections.logIn(Messages.wrapDecoder(login, bytes, offset), shardId);
+                shardId = input.wrapDecoder(source, message).shardId();
+            case LoginInputDecoder.TEMPLATE_ID -> connections.logIn(input.wrapDecoder(login, message), shardId);
             case DisconnectInputDecoder.TEMPLATE_ID ->
-                connections.disconnectSession(Messages.wrapDecoder(disconnect, bytes, offset));
-            case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(Messages.wrapDecoder(deposit, bytes, offset));
+                connections.disconnectSession(input.wrapDecoder(disconnect, message));
+            case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(input.wrapDecoder(deposit, message));
             case ShardLostInputDecoder.TEMPLATE_ID ->
                 connections.endSessionsOfShard(
-                        Messages.wrapDecoder(shardLost, bytes, offset).shardId());
+                        input.wrapDecoder(shardLost, message).shardId());
             default -> {}
         }
     }

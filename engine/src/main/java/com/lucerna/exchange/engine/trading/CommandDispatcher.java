@@ -4,7 +4,6 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
@@ -15,12 +14,11 @@ import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Checks a command's format and its key's scope, and passes it to its rules. */
 final class CommandDispatcher {
     private final ExchangeState state;
-    private final UnsafeBuffer inputBytes;
+    private final InputBuffer input;
     private final OrderCommands orders;
     private final MassCancels massCancels;
     private final Ledger ledger;
@@ -51,11 +49,12 @@ final class CommandDispatcher {
         this.triggers = triggers;
         this.administration = administration;
         this.result = result;
-        inputBytes = input.bytes;
+        this.input = input;
     }
 
-    ResultCode executeCommand(long session, int offset, int length) {
-        int templateId = MessageFormat.classifyMessage(MessageFormat.Role.COMMAND, inputBytes, offset, length);
+    ResultCode executeCommand(long session, long message) {
+        int templateId =
+                MessageFormat.classifyMessage(MessageFormat.Role.COMMAND, message, WireFields.ITEM_LENGTH.get(message));
         if (templateId == MessageFormat.MALFORMED) {
             return ResultCode.MALFORMED;
         }
@@ -67,35 +66,33 @@ final class CommandDispatcher {
         }
         return switch (templateId) {
             case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
-                orders.placeOrder(accountId, offset, templateId == PlaceConditionalOrderDecoder.TEMPLATE_ID);
-            case CancelOrderDecoder.TEMPLATE_ID -> orders.cancelOrder(accountId, offset);
-            case AmendOrderDecoder.TEMPLATE_ID -> orders.amendOrder(accountId, offset);
-            default -> executeRareCommand(session, accountId, templateId, offset);
+                orders.placeOrder(accountId, message, templateId == PlaceConditionalOrderDecoder.TEMPLATE_ID);
+            case CancelOrderDecoder.TEMPLATE_ID -> orders.cancelOrder(accountId, message);
+            case AmendOrderDecoder.TEMPLATE_ID -> orders.amendOrder(accountId, message);
+            default -> executeRareCommand(session, accountId, templateId, message);
         };
     }
 
     /** Separate from the order commands, so that the JIT compiler spends its inlining budget on those. */
-    private ResultCode executeRareCommand(long session, int accountId, int templateId, int offset) {
+    private ResultCode executeRareCommand(long session, int accountId, int templateId, long message) {
         return switch (templateId) {
             case MassCancelDecoder.TEMPLATE_ID ->
-                massCancels.cancelOrders(accountId, Messages.wrapDecoder(massCancel, inputBytes, offset));
+                massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message));
             case SetDeadManSwitchDecoder.TEMPLATE_ID ->
-                massCancels.setDeadManSwitch(accountId, Messages.wrapDecoder(deadManSwitch, inputBytes, offset));
+                massCancels.setDeadManSwitch(accountId, input.wrapDecoder(deadManSwitch, message));
             case WithdrawDecoder.TEMPLATE_ID ->
                 ledger.withdrawCash(
                         state.accounts.getAccount(accountId),
-                        Messages.wrapDecoder(withdraw, inputBytes, offset).amount(),
+                        input.wrapDecoder(withdraw, message).amount(),
                         result);
             case ReportPricesDecoder.TEMPLATE_ID -> {
                 triggers.recheckMarkets();
                 yield oracle.reportPrices(
-                        SessionRecord.KEY_ID.get(session),
-                        Messages.wrapDecoder(reportPrices, inputBytes, offset),
-                        result);
+                        SessionRecord.KEY_ID.get(session), input.wrapDecoder(reportPrices, message), result);
             }
             case AdministerDecoder.TEMPLATE_ID -> {
                 triggers.recheckMarkets();
-                yield administration.executeCommands(SessionRecord.KEY_ID.get(session), offset, result);
+                yield administration.executeCommands(SessionRecord.KEY_ID.get(session), message, result);
             }
             default -> ResultCode.MALFORMED;
         };

@@ -6,47 +6,60 @@ import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
 
-/**
- * An off-heap copy of the batch or query in progress. The copy costs a nanosecond a command, and gives every decoder one
- * buffer class, which the JIT compiler inlines.
- */
+/** An off-heap copy of the batch or query in progress, in which a message is passed as the address of its header. */
 final class InputBuffer {
     /** Lets the prefetcher read a block and a text that the end of a malformed list cuts off. */
     private static final int SLACK_BYTES = 512;
 
-    final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
-
     private final Region region;
     private final long clientOrderId;
+    private final long address;
+    private final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
 
     InputBuffer(Store store) {
         region = store.createRegion("input buffer", 1L << Integer.SIZE);
         clientOrderId = region.appendBytes(SLACK_BYTES);
+        address = region.appendBytes(SLACK_BYTES);
     }
 
-    /** Copies the source range to offset 0 of {@link #bytes}. */
-    void loadBytes(DirectBuffer source, int offset, int length) {
+    /** Copies the source range, and returns the address of the copy. */
+    long loadBytes(DirectBuffer source, int offset, int length) {
         region.ensureUsed(2L * SLACK_BYTES + length);
-        bytes.wrap(region.getAddress() + SLACK_BYTES, Math.addExact(length, SLACK_BYTES));
+        bytes.wrap(address, length);
         source.getBytes(offset, bytes, 0, length);
+        return address;
     }
 
-    /** Returns the length of the ShortText field at {@code offset}. */
-    int getTextLength(int offset) {
-        return bytes.getByte(offset) & 0xFF;
+    /** Points {@code decoder} at a well-formed message, and returns it. */
+    <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder, long message) {
+        return Messages.wrapDecoder(decoder, bytes, (int) (message - address));
+    }
+
+    /** Returns the number of messages in the list at {@code list}, or -1 if its framing is broken. */
+    int countMessages(long list, int length) {
+        return MessageList.countMessages(bytes, (int) (list - address), length);
+    }
+
+    /** Like {@link #countMessages}, for the Bytes field that ends a well-formed message. */
+    int countNestedMessages(long message) {
+        long tail = WireFields.getTail(message);
+        return countMessages(tail + Short.BYTES, UnsafeApi.getChar(tail));
     }
 
     /**
-     * Returns the address of a padded copy of the ShortText field at {@code offset}, valid until the next call, or
+     * Returns the address of a padded copy of the ShortText that ends a message, valid until the next call, or
      * {@link Table#NO_RECORD} if the text is empty or is not a valid client order id.
      */
-    long loadClientOrderId(int offset) {
-        int length = getTextLength(offset);
-        boolean isValid =
-                length > 0 && ClientOrderIds.loadId(bytes.addressOffset() + offset + 1, length, clientOrderId);
-        return isValid ? clientOrderId : NO_RECORD;
+    long loadClientOrderId(long message) {
+        long text = WireFields.getTail(message);
+        int length = UnsafeApi.getByte(text) & 0xFF;
+        return length > 0 && ClientOrderIds.loadId(text + 1, length, clientOrderId) ? clientOrderId : NO_RECORD;
     }
 }

@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -18,11 +17,8 @@ import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
@@ -40,31 +36,6 @@ final class InputPrefetcher {
     private static final int WINDOW_COMMAND_COUNT = 128;
 
     private static final int CAPACITY = WINDOW_COMMAND_COUNT + Limits.MAX_COMMANDS_PER_FRAME;
-
-    private static final int BLOCK = Messages.HEADER_BYTES;
-    private static final int REQUEST_LIST_OFFSET = BLOCK + RequestsInputDecoder.BLOCK_LENGTH + Short.BYTES;
-
-    private static final Field.Uint16 ITEM_LENGTH = new Field.Uint16("length", -MessageList.LENGTH_BYTES);
-    private static final Field.Uint8 BLOCK_LENGTH =
-            new Field.Uint8("blockLength", MessageHeaderDecoder.blockLengthEncodingOffset());
-    private static final Field.Uint8 TEMPLATE_ID =
-            new Field.Uint8("templateId", MessageHeaderDecoder.templateIdEncodingOffset());
-    private static final Field.Int32 SESSION_ID =
-            new Field.Int32("sessionId", BLOCK + RequestsInputDecoder.sessionIdEncodingOffset());
-    /** At the same offset in CancelOrder and AmendOrder. */
-    private static final Field.Int64 ORDER_ID =
-            new Field.Int64("orderId", BLOCK + AmendOrderDecoder.orderIdEncodingOffset());
-
-    private static final Field.Int32 AMEND_PRICE =
-            new Field.Int32("priceTicks", BLOCK + AmendOrderDecoder.priceTicksEncodingOffset());
-    private static final Field.Uint16 MARKET_ID =
-            new Field.Uint16("marketId", BLOCK + PlaceOrderDecoder.marketIdEncodingOffset());
-    private static final Field.Uint8 SIDE = new Field.Uint8("side", BLOCK + PlaceOrderDecoder.sideEncodingOffset());
-    private static final Field.Uint8 FLAGS = new Field.Uint8("flags", BLOCK + PlaceOrderDecoder.flagsEncodingOffset());
-    private static final Field.Int32 PRICE =
-            new Field.Int32("priceTicks", BLOCK + PlaceOrderDecoder.priceTicksEncodingOffset());
-    private static final Field.Int32 QUANTITY =
-            new Field.Int32("quantityLots", BLOCK + PlaceOrderDecoder.quantityLotsEncodingOffset());
 
     private final InputBuffer input;
     private final Sessions sessions;
@@ -106,9 +77,9 @@ final class InputPrefetcher {
         makers = new MakerPrefetcher(state, CAPACITY);
     }
 
-    /** Prefetches for at least one input of a well-framed list, and returns the offset of the first that it left out. */
-    int prefetchInputs(int offset, int endOffset) {
-        int nextOffset = collectCommands(offset, endOffset);
+    /** Prefetches for at least one input of a well-framed list, and returns the first that it left out. */
+    long prefetchInputs(long firstInput, long endAddress) {
+        long nextInput = collectCommands(firstInput, endAddress);
         restCount = 0;
         makers.clearTakers();
 
@@ -130,28 +101,27 @@ final class InputPrefetcher {
         makers.advanceTakers();
         touchListTails();
         makers.advanceTakers();
-        return nextOffset;
+        return nextInput;
     }
 
-    private int collectCommands(int offset, int endOffset) {
-        long base = input.bytes.addressOffset() + MessageList.LENGTH_BYTES;
-        long frame = base + offset;
+    private long collectCommands(long firstInput, long endAddress) {
+        long frame = firstInput;
         int frames = 0;
         int places = 0;
         int changes = 0;
         for (;
-                frame < base + endOffset && Math.max(frames, places + changes) < WINDOW_COMMAND_COUNT;
-                frame = getNextMessage(frame)) {
-            if (TEMPLATE_ID.get(frame) != RequestsInputDecoder.TEMPLATE_ID) {
+                frame < endAddress && Math.max(frames, places + changes) < WINDOW_COMMAND_COUNT;
+                frame = WireFields.getNextMessage(frame)) {
+            if (WireFields.TEMPLATE_ID.get(frame) != RequestsInputDecoder.TEMPLATE_ID) {
                 continue;
             }
-            long session = sessions.getSessionOrZero(SESSION_ID.get(frame));
+            long session = sessions.getSessionOrZero(WireFields.SESSION_ID.get(frame));
             Prefetcher.touchRecord(session);
             frameSessions[frames++] = session;
-            long frameEnd = frame + ITEM_LENGTH.get(frame);
-            long message = frame + REQUEST_LIST_OFFSET + MessageList.LENGTH_BYTES;
-            for (; message < frameEnd && places + changes < CAPACITY; message = getNextMessage(message)) {
-                int templateId = TEMPLATE_ID.get(message);
+            long frameEnd = frame + WireFields.ITEM_LENGTH.get(frame);
+            long message = frame + WireFields.FIRST_COMMAND_OFFSET;
+            for (; message < frameEnd && places + changes < CAPACITY; message = WireFields.getNextMessage(message)) {
+                int templateId = WireFields.TEMPLATE_ID.get(message);
                 placeMessages[places] = message;
                 placeOwners[places] = session;
                 targetMessages[changes] = message;
@@ -163,7 +133,7 @@ final class InputPrefetcher {
         frameCount = frames;
         placeCount = places;
         targetCount = changes;
-        return (int) (frame - base);
+        return frame;
     }
 
     private void touchAccountsAndResults() {
@@ -179,7 +149,7 @@ final class InputPrefetcher {
 
     private void touchIndexSlots() {
         for (int i = 0; i < targetCount; i++) {
-            long orderId = ORDER_ID.get(targetMessages[i]);
+            long orderId = WireFields.ORDER_ID.get(targetMessages[i]);
             targets[i] = orderId != 0
                     ? knownOrders.orderById.getBucket(orderId)
                     : getClientIdSlot(targets[i], targetMessages[i]);
@@ -190,20 +160,24 @@ final class InputPrefetcher {
         for (int i = 0; i < placeCount; i++) {
             long message = placeMessages[i];
             long session = placeOwners[i];
-            Market market = markets.findMarket(MARKET_ID.get(message));
+            Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
             placeOwners[i] =
                     accounts.getDirectorySlot(SessionRecord.ACCOUNT_ID.get(session), market == null ? 0 : market.id);
 
-            if (input.getTextLength(getTextOffset(message)) != 0) {
+            if (WireFields.hasText(message)) {
                 prefetcher.touchLine(getClientIdSlot(session, message));
             }
             if (market != null) {
-                int side = SIDE.get(message) & 1;
-                int attributes = OrderRecord.packAttributes(side, 0, FLAGS.get(message), 0);
-                addRestingOrder(market.getBook(side), PRICE.get(message));
+                int side = WireFields.SIDE.get(message) & 1;
+                int attributes = OrderRecord.packAttributes(side, 0, WireFields.FLAGS.get(message), 0);
+                int priceTicks = (int) WireFields.PRICE_TICKS.get(message);
+                BookSide oppositeBook = market.getBook(Sides.getOpposite(side));
                 Prefetcher.touchRecord(market.record);
-                makers.addOrder(
-                        market.getBook(Sides.getOpposite(side)), attributes, PRICE.get(message), QUANTITY.get(message));
+                if (!oppositeBook.isReachedBy(priceTicks) && (attributes & OrderRecord.MARKET_ORDER) == 0) {
+                    addRestingOrder(market.getBook(side), priceTicks);
+                } else if ((attributes & OrderRecord.POST_ONLY) == 0) {
+                    makers.addTaker(oppositeBook, (int) WireFields.QUANTITY_LOTS.get(message));
+                }
             }
         }
     }
@@ -220,7 +194,7 @@ final class InputPrefetcher {
     private void touchPositions() {
         for (int i = 0; i < placeCount; i++) {
             long position = accounts.positions.getRecord(UnsafeApi.getInt(placeOwners[i]));
-            placeOwners[i] = PositionRecord.getSideBlock(position, SIDE.get(placeMessages[i]) & 1);
+            placeOwners[i] = PositionRecord.getSideBlock(position, WireFields.SIDE.get(placeMessages[i]) & 1);
             Prefetcher.touchRecord(position);
         }
     }
@@ -228,7 +202,7 @@ final class InputPrefetcher {
     private void followIdChains() {
         for (int i = 0; i < targetCount; i++) {
             long order = targets[i];
-            long orderId = ORDER_ID.get(targetMessages[i]);
+            long orderId = WireFields.ORDER_ID.get(targetMessages[i]);
             long nextOrder = orders.getRecord(OrderRecord.ID_CHAIN_NEXT.get(order));
             targets[i] = OrderRecord.ORDER_ID.get(order) > orderId && orderId != 0 ? nextOrder : order;
             Prefetcher.touchRecord(targets[i]);
@@ -244,11 +218,12 @@ final class InputPrefetcher {
             Prefetcher.touchRecord(orders.getRecord(OrderRecord.LEVEL_PREVIOUS.get(order)));
             Prefetcher.touchRecord(orders.getRecord(OrderRecord.LEVEL_NEXT.get(order)));
             Market market = markets.findMarket(OrderRecord.MARKET_ID.get(order));
-            if (TEMPLATE_ID.get(targetMessages[i]) == CancelOrderDecoder.TEMPLATE_ID) {
+            if (WireFields.TEMPLATE_ID.get(targetMessages[i]) == CancelOrderDecoder.TEMPLATE_ID) {
                 Prefetcher.touchRecord(orders.getRecord(OrderRecord.ACCOUNT_PREVIOUS.get(order)));
                 Prefetcher.touchRecord(orders.getRecord(OrderRecord.ACCOUNT_NEXT.get(order)));
             } else if (market != null) {
-                addRestingOrder(market.getBook(OrderRecord.getSide(order)), AMEND_PRICE.get(targetMessages[i]));
+                addRestingOrder(market.getBook(OrderRecord.getSide(order)), (int)
+                        WireFields.AMEND_PRICE_TICKS.get(targetMessages[i]));
             }
         }
     }
@@ -277,18 +252,10 @@ final class InputPrefetcher {
 
     /** Returns where the search for the message's client order id starts, or a zero record if it has no valid one. */
     private long getClientIdSlot(long session, long message) {
-        long id = input.loadClientOrderId(getTextOffset(message));
+        long id = input.loadClientOrderId(message);
         return id == NO_RECORD
                 ? orders.getRecord(NO_INDEX)
                 : knownOrders.getClientIdSlot(SessionRecord.ACCOUNT_ID.get(session), id);
-    }
-
-    private int getTextOffset(long message) {
-        return (int) (message - input.bytes.addressOffset()) + BLOCK + BLOCK_LENGTH.get(message);
-    }
-
-    private static long getNextMessage(long message) {
-        return message + ITEM_LENGTH.get(message) + MessageList.LENGTH_BYTES;
     }
 
     /** Returns 1 or 0, without a branch. */

@@ -35,15 +35,11 @@ final class MakerPrefetcher {
         takerCount = 0;
     }
 
-    /** Adds an order as a taker if it would trade. */
-    void addOrder(BookSide oppositeBook, int attributes, int priceTicks, int lots) {
-        boolean isReached = oppositeBook.isReachedBy(priceTicks) || (attributes & OrderRecord.MARKET_ORDER) != 0;
-        if (isReached && (attributes & OrderRecord.POST_ONLY) == 0) {
-            books[takerCount] = oppositeBook;
-            makers[takerCount] = NO_RECORD;
-            remainingLots[takerCount++] = lots;
-            state.markets.touchLevel(oppositeBook.getBestLevelId());
-        }
+    void addTaker(BookSide oppositeBook, int lots) {
+        books[takerCount] = oppositeBook;
+        makers[takerCount] = NO_RECORD;
+        remainingLots[takerCount++] = lots;
+        state.markets.touchLevel(oppositeBook.getBestLevelId());
     }
 
     /** Touches what a fill of each taker's present maker needs, and moves on to the next maker. */

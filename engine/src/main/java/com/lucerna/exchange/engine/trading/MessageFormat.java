@@ -40,9 +40,7 @@ import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
-import java.nio.ByteOrder;
-import java.util.Arrays;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +69,14 @@ final class MessageFormat {
     private static final int MAX_FLAG = Flag.YES.value();
     private static final int ALL_ORDER_FLAGS = 0b111;
     private static final int ALL_SCOPES = 0b11111;
+    private static final int TOP_BITS = 0x80808080;
+    /** For an order's side, time in force, flags and self-trade mode, which are four adjacent bytes. */
+    private static final int ORDER_ENUM_BIAS = ~TOP_BITS
+            - (Side.SELL.value()
+                    | TimeInForce.GTD.value() << 8
+                    | ALL_ORDER_FLAGS << 16
+                    | SelfTradeMode.CANCEL_BOTH.value() << 24);
+
     private static final @Nullable MessageFormat[] FORMAT_BY_TEMPLATE_ID = new MessageFormat[256];
 
     static {
@@ -126,8 +132,11 @@ final class MessageFormat {
     private final int header;
     private final int fixedLength;
     private int groupBlockLength;
-    /** Pairs of an offset in the message and the highest value that the byte there may have. */
-    private int[] byteLimits = {};
+    /** All ones if the message is an order. */
+    private int orderEnumMask;
+    // One further byte with a limit.
+    private int limitOffset;
+    private int maxValue = 0xFF;
 
     private MessageFormat(Role role, MessageDecoderFlyweight decoder, Tail tail) {
         this.role = role;
@@ -145,48 +154,39 @@ final class MessageFormat {
     }
 
     /** Returns the template id of a well-formed message with this role, and otherwise {@link #MALFORMED}. */
-    static int classifyMessage(Role role, UnsafeBuffer buffer, int offset, int length) {
-        if (length < Messages.HEADER_BYTES) {
-            return MALFORMED;
-        }
-        int header = buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN);
-        int templateId = (header >> 8) & 0xFF;
+    static int classifyMessage(Role role, long message, int length) {
+        // A message shorter than its header fails the length check.
+        int templateId = WireFields.TEMPLATE_ID.get(message);
         MessageFormat format = FORMAT_BY_TEMPLATE_ID[templateId];
         boolean isWellFormed = format != null
                 && format.role == role
-                && format.header == header
-                && format.hasExactLength(buffer, offset + format.fixedLength, length - format.fixedLength)
-                && format.hasDefinedValues(buffer, offset);
+                && format.header == WireFields.HEADER.get(message)
+                && format.hasExactLength(message + format.fixedLength, length - format.fixedLength)
+                && format.hasDefinedValues(message);
         return isWellFormed ? templateId : MALFORMED;
     }
 
-    private boolean hasExactLength(UnsafeBuffer buffer, int tailOffset, int tailLength) {
+    /** A read beyond the message's end stays within the input buffer's slack, and then the lengths differ. */
+    private boolean hasExactLength(long tailAddress, int tailLength) {
         if (tail == Tail.SHORT_TEXT) {
-            return tailLength >= 1 && tailLength == 1 + (buffer.getByte(tailOffset) & 0xFF);
+            return tailLength == 1 + (UnsafeApi.getByte(tailAddress) & 0xFF);
         }
         if (tail == Tail.BYTES) {
-            return tailLength >= Short.BYTES && tailLength == Short.BYTES + getUint16(buffer, tailOffset);
+            return tailLength == Short.BYTES + UnsafeApi.getChar(tailAddress);
         }
         if (tail == Tail.GROUP) {
-            return tailLength >= GROUP_HEADER_BYTES
-                    && getUint16(buffer, tailOffset) == groupBlockLength
+            return UnsafeApi.getChar(tailAddress) == groupBlockLength
                     && tailLength
-                            == GROUP_HEADER_BYTES + groupBlockLength * getUint16(buffer, tailOffset + Short.BYTES);
+                            == GROUP_HEADER_BYTES + groupBlockLength * UnsafeApi.getChar(tailAddress + Short.BYTES);
         }
         return tailLength == 0;
     }
 
-    private boolean hasDefinedValues(UnsafeBuffer buffer, int offset) {
-        for (int i = 0; i < byteLimits.length; i += 2) {
-            if ((buffer.getByte(offset + byteLimits[i]) & 0xFF) > byteLimits[i + 1]) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static int getUint16(UnsafeBuffer buffer, int offset) {
-        return buffer.getChar(offset, ByteOrder.LITTLE_ENDIAN);
+    private boolean hasDefinedValues(long message) {
+        int orderEnums = UnsafeApi.getInt(message + WireFields.SIDE.offset()) & orderEnumMask;
+        // Adding 127 less its limit to a byte sets its top bit if it exceeds that limit.
+        return ((orderEnums | (orderEnums + ORDER_ENUM_BIAS)) & TOP_BITS) == 0
+                && (UnsafeApi.getByte(message + limitOffset) & 0xFF) <= maxValue;
     }
 
     private static MessageFormat define(Role role, MessageDecoderFlyweight decoder, Tail tail) {
@@ -195,18 +195,13 @@ final class MessageFormat {
         return format;
     }
 
-    private MessageFormat limitByte(int blockOffset, int maxValue) {
-        byteLimits = Arrays.copyOf(byteLimits, byteLimits.length + 2);
-        byteLimits[byteLimits.length - 2] = Messages.HEADER_BYTES + blockOffset;
-        byteLimits[byteLimits.length - 1] = maxValue;
-        return this;
+    private void limitByte(int blockOffset, int maxByteValue) {
+        limitOffset = Messages.HEADER_BYTES + blockOffset;
+        maxValue = maxByteValue;
     }
 
-    /** The block of PlaceConditionalOrder starts with that of PlaceOrder. */
     private MessageFormat limitOrderEnums() {
-        return limitByte(PlaceOrderDecoder.sideEncodingOffset(), Side.SELL.value())
-                .limitByte(PlaceOrderDecoder.timeInForceEncodingOffset(), TimeInForce.GTD.value())
-                .limitByte(PlaceOrderDecoder.flagsEncodingOffset(), ALL_ORDER_FLAGS)
-                .limitByte(PlaceOrderDecoder.selfTradeEncodingOffset(), SelfTradeMode.CANCEL_BOTH.value());
+        orderEnumMask = -1;
+        return this;
     }
 }

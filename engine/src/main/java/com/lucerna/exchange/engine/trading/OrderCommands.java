@@ -16,16 +16,11 @@ import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
-import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
-/** Places, cancels and amends orders. Each method takes the offset of a well-formed message in the input buffer. */
+/** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
 final class OrderCommands {
     private final ExchangeState state;
     private final KnownOrders knownOrders;
@@ -37,10 +32,6 @@ final class OrderCommands {
     private final EventWriter events;
     private final CommandResult result;
     private final OrderRequest request = new OrderRequest();
-    private final PlaceOrderDecoder place = new PlaceOrderDecoder();
-    private final PlaceConditionalOrderDecoder conditional = new PlaceConditionalOrderDecoder();
-    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
-    private final AmendOrderDecoder amend = new AmendOrderDecoder();
 
     // The conditions of the order that is being placed.
     private int triggerKind;
@@ -66,35 +57,32 @@ final class OrderCommands {
         openOrders = state.openOrders;
     }
 
-    /** Returns the account's known order with this id or, for id 0, with the ShortText at {@code textOffset}. */
-    static long findKnownOrder(KnownOrders orders, InputBuffer input, int accountId, long orderId, int textOffset) {
+    /** Returns the account's known order that a message selects by its order id or its client order id. */
+    static long findKnownOrder(KnownOrders orders, InputBuffer input, int accountId, long message) {
+        long orderId = WireFields.ORDER_ID.get(message);
         if (orderId == 0) {
-            long clientOrderId = input.loadClientOrderId(textOffset);
+            long clientOrderId = input.loadClientOrderId(message);
             return clientOrderId == NO_RECORD ? NO_RECORD : orders.findByClientId(accountId, clientOrderId);
         }
         long order = orders.orderById.findRecord(orderId);
         return order != NO_RECORD && OrderRecord.ACCOUNT_ID.get(order) == accountId ? order : NO_RECORD;
     }
 
-    /** Handles PlaceOrder, and PlaceConditionalOrder, whose block starts with that of PlaceOrder. */
-    ResultCode placeOrder(int accountId, int offset, boolean isConditional) {
-        int blockOffset = offset + Messages.HEADER_BYTES;
-        int blockLength = isConditional ? PlaceConditionalOrderDecoder.BLOCK_LENGTH : PlaceOrderDecoder.BLOCK_LENGTH;
-        place.wrap(input.bytes, blockOffset, blockLength, PlaceOrderDecoder.SCHEMA_VERSION);
-        if (isConditional) {
-            conditional.wrap(input.bytes, blockOffset, blockLength, PlaceOrderDecoder.SCHEMA_VERSION);
-        }
-        triggerKind = isConditional ? conditional.triggerKindRaw() : 0;
-        triggerPriceTicks = isConditional ? conditional.triggerPriceTicks() : 0;
-        expireTimeMs = isConditional ? conditional.expireTimeMs() : 0;
+    ResultCode placeOrder(int accountId, long message, boolean isConditional) {
+        triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
+        triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
+        expireTimeMs = isConditional ? WireFields.EXPIRE_TIME_MS.get(message) : 0;
         int attributes = OrderRecord.packAttributes(
-                place.sideRaw(), place.timeInForceRaw(), place.flags().getRaw(), place.selfTradeRaw());
+                WireFields.SIDE.get(message),
+                WireFields.TIME_IN_FORCE.get(message),
+                WireFields.FLAGS.get(message),
+                WireFields.SELF_TRADE.get(message));
         if ((attributes & OrderRecord.POST_ONLY) != 0 && !OrderRecord.canRest(attributes)) {
             return ResultCode.MALFORMED;
         }
         long clientOrderId = NO_RECORD;
-        if (input.getTextLength(place.limit()) > 0) {
-            clientOrderId = input.loadClientOrderId(place.limit());
+        if (WireFields.hasText(message)) {
+            clientOrderId = input.loadClientOrderId(message);
             if (clientOrderId == NO_RECORD) {
                 return ResultCode.INVALID_CLIENT_ORDER_ID;
             }
@@ -105,24 +93,19 @@ final class OrderCommands {
             }
             attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
         }
-        Market market = state.markets.findMarket(place.marketId());
+        Market market = state.markets.findMarket(WireFields.MARKET_ID.get(message));
         if (market == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        ResultCode code = checkTerms(market, attributes);
+        ResultCode code = checkTerms(message, market, attributes);
         if (code == ResultCode.OK) {
             code = checkAccount(accountId, attributes);
         }
-        return code == ResultCode.OK ? admitOrder(accountId, market, attributes, clientOrderId) : code;
+        return code == ResultCode.OK ? admitOrder(message, accountId, market, attributes, clientOrderId) : code;
     }
 
-    ResultCode cancelOrder(int accountId, int offset) {
-        cancel.wrap(
-                input.bytes,
-                offset + Messages.HEADER_BYTES,
-                CancelOrderDecoder.BLOCK_LENGTH,
-                CancelOrderDecoder.SCHEMA_VERSION);
-        long order = findChangeableOrder(accountId, cancel.orderId(), cancel.limit());
+    ResultCode cancelOrder(int accountId, long message) {
+        long order = findChangeableOrder(accountId, message);
         if (order == NO_RECORD) {
             return ResultCode.ORDER_NOT_OPEN;
         }
@@ -132,13 +115,8 @@ final class OrderCommands {
         return ResultCode.OK;
     }
 
-    ResultCode amendOrder(int accountId, int offset) {
-        amend.wrap(
-                input.bytes,
-                offset + Messages.HEADER_BYTES,
-                AmendOrderDecoder.BLOCK_LENGTH,
-                AmendOrderDecoder.SCHEMA_VERSION);
-        long order = findChangeableOrder(accountId, amend.orderId(), amend.limit());
+    ResultCode amendOrder(int accountId, long message) {
+        long order = findChangeableOrder(accountId, message);
         if (order == NO_RECORD) {
             return ResultCode.ORDER_NOT_OPEN;
         }
@@ -149,11 +127,12 @@ final class OrderCommands {
         if (market.hasMode(MarketMode.CANCEL_ONLY) || market.hasMode(MarketMode.HALTED)) {
             return ResultCode.MARKET_MODE;
         }
-        long quantityLots = amend.quantityLots();
+        long quantityLots = WireFields.AMEND_QUANTITY_LOTS.get(message);
         if (quantityLots < 0 || quantityLots > MarketRecord.MAX_ORDER_LOTS.get(market.record)) {
             return ResultCode.INVALID_QUANTITY;
         }
-        long priceTicks = amend.priceTicks() == 0 ? OrderRecord.PRICE_TICKS.get(order) : amend.priceTicks();
+        long requestedTicks = WireFields.AMEND_PRICE_TICKS.get(message);
+        long priceTicks = requestedTicks == 0 ? OrderRecord.PRICE_TICKS.get(order) : requestedTicks;
         if (!market.isValidPrice(priceTicks)) {
             return ResultCode.INVALID_PRICE;
         }
@@ -196,23 +175,24 @@ final class OrderCommands {
         return code;
     }
 
-    private long findChangeableOrder(int accountId, long orderId, int textOffset) {
-        long order = findKnownOrder(knownOrders, input, accountId, orderId, textOffset);
+    private long findChangeableOrder(int accountId, long message) {
+        long order = findKnownOrder(knownOrders, input, accountId, message);
         boolean isChangeable = order != NO_RECORD
                 && OrderRecord.isOpen(order)
                 && !openOrders.isVoidedOrExpired(order, state.getNowMs());
         return isChangeable ? order : NO_RECORD;
     }
 
-    private ResultCode checkTerms(Market market, int attributes) {
+    private ResultCode checkTerms(long message, Market market, int attributes) {
         if (!market.hasMode(MarketMode.OPEN)
                 && !(market.hasMode(MarketMode.POST_ONLY) && (attributes & OrderRecord.POST_ONLY) != 0)) {
             return ResultCode.MARKET_MODE;
         }
-        if (place.quantityLots() < 1 || place.quantityLots() > MarketRecord.MAX_ORDER_LOTS.get(market.record)) {
+        if (WireFields.QUANTITY_LOTS.get(message) < 1
+                || WireFields.QUANTITY_LOTS.get(message) > MarketRecord.MAX_ORDER_LOTS.get(market.record)) {
             return ResultCode.INVALID_QUANTITY;
         }
-        if ((attributes & OrderRecord.MARKET_ORDER) == 0 && !market.isValidPrice(place.priceTicks())) {
+        if ((attributes & OrderRecord.MARKET_ORDER) == 0 && !market.isValidPrice(WireFields.PRICE_TICKS.get(message))) {
             return ResultCode.INVALID_PRICE;
         }
         if ((attributes & OrderRecord.HAS_EXPIRY) != 0 ? expireTimeMs <= state.getNowMs() : expireTimeMs != 0) {
@@ -242,10 +222,10 @@ final class OrderCommands {
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
 
-    private ResultCode admitOrder(int accountId, Market market, int attributes, long clientOrderId) {
+    private ResultCode admitOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
         long position = state.accounts.claimPosition(accountId, market.id);
-        int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) place.priceTicks();
-        request.setTerms(accountId, attributes, priceTicks, (int) place.quantityLots(), 0);
+        int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
+        request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {
             long order = createOrder(position, market, clientOrderId);
             openOrders.openOrder(order, market, OrderRecord.STATUS_UNTRIGGERED);

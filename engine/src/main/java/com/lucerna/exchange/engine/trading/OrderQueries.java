@@ -11,7 +11,6 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
@@ -46,12 +45,11 @@ final class OrderQueries {
         orders = state.knownOrders.table;
     }
 
-    MessageEncoderFlyweight describeOrder(int accountId, OrderQueryDecoder query) {
+    MessageEncoderFlyweight describeOrder(int accountId, long query) {
         if (!state.accounts.hasAccount(accountId)) {
             return reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
         }
-        rowOrders[0] =
-                OrderCommands.findKnownOrder(state.knownOrders, input, accountId, query.orderId(), query.limit());
+        rowOrders[0] = OrderCommands.findKnownOrder(state.knownOrders, input, accountId, query);
         rowCount = rowOrders[0] == NO_RECORD ? 0 : 1;
         return writeRows(accountId).putCursor(cursor, 0, 0);
     }

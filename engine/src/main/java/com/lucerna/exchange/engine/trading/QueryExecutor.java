@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
@@ -14,7 +13,6 @@ import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Answers queries. It changes only caches. */
@@ -38,29 +36,27 @@ public final class QueryExecutor {
     public int executeQuery(
             int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer target, int targetOffset) {
 
-        input.loadBytes(query, offset, length);
+        long message = input.loadBytes(query, offset, length);
         reply.setTarget(target, targetOffset);
-        MessageEncoderFlyweight encoder = switch (MessageFormat.classifyMessage(
-                MessageFormat.Role.QUERY, input.bytes, 0, length)) {
-            case AccountQueryDecoder.TEMPLATE_ID ->
-                state.accounts.hasAccount(accountId)
-                        ? summaries.describeAccount(accountId)
-                        : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
-            case OrdersQueryDecoder.TEMPLATE_ID ->
-                orderQueries.listOrders(accountId, wrapDecoder(new OrdersQueryDecoder()));
-            case OrderQueryDecoder.TEMPLATE_ID ->
-                orderQueries.describeOrder(accountId, wrapDecoder(new OrderQueryDecoder()));
-            case MarketsQueryDecoder.TEMPLATE_ID ->
-                summaries.describeMarkets(wrapDecoder(new MarketsQueryDecoder()).marketId());
-            case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(wrapDecoder(new DepthQueryDecoder()));
-            case BookQueryDecoder.TEMPLATE_ID -> bookQueries.listOrders(wrapDecoder(new BookQueryDecoder()));
-            case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
-            default -> reply.writeError(ResultCode.MALFORMED);
-        };
+        MessageEncoderFlyweight encoder =
+                switch (MessageFormat.classifyMessage(MessageFormat.Role.QUERY, message, length)) {
+                    case AccountQueryDecoder.TEMPLATE_ID ->
+                        state.accounts.hasAccount(accountId)
+                                ? summaries.describeAccount(accountId)
+                                : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
+                    case OrdersQueryDecoder.TEMPLATE_ID ->
+                        orderQueries.listOrders(accountId, input.wrapDecoder(new OrdersQueryDecoder(), message));
+                    case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
+                    case MarketsQueryDecoder.TEMPLATE_ID ->
+                        summaries.describeMarkets(input.wrapDecoder(new MarketsQueryDecoder(), message)
+                                .marketId());
+                    case DepthQueryDecoder.TEMPLATE_ID ->
+                        bookQueries.listLevels(input.wrapDecoder(new DepthQueryDecoder(), message));
+                    case BookQueryDecoder.TEMPLATE_ID ->
+                        bookQueries.listOrders(input.wrapDecoder(new BookQueryDecoder(), message));
+                    case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
+                    default -> reply.writeError(ResultCode.MALFORMED);
+                };
         return MessageWriter.getMessageLength(encoder);
-    }
-
-    private <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder) {
-        return Messages.wrapDecoder(decoder, input.bytes, 0);
     }
 }

@@ -8,15 +8,11 @@ import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.MessageList;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputEncoder;
-import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes each request of a session at most once and in order, and answers resends from the stored results. */
@@ -25,12 +21,11 @@ final class RequestSequencer {
 
     private final ExchangeState state;
     private final Sessions sessions;
-    private final UnsafeBuffer inputBytes;
+    private final InputBuffer input;
     private final Connections connections;
     private final CommandDispatcher dispatcher;
     private final EventWriter events;
     private final CommandResult result;
-    private final RequestsInputDecoder requests = new RequestsInputDecoder();
     private final RequestsIgnoredOutputEncoder ignoredOutput = new RequestsIgnoredOutputEncoder();
     private final ResultEncoder missingResult = new ResultEncoder();
 
@@ -47,90 +42,82 @@ final class RequestSequencer {
         this.events = events;
         this.result = result;
         sessions = state.sessions;
-        inputBytes = input.bytes;
+        this.input = input;
     }
 
-    /** Handles the well-formed RequestsInput at {@code offset}. */
-    void handleRequests(int offset, int shardId) {
-        requests.wrap(
-                inputBytes,
-                offset + Messages.HEADER_BYTES,
-                RequestsInputDecoder.BLOCK_LENGTH,
-                RequestsInputDecoder.SCHEMA_VERSION);
-        int listOffset = requests.limit() + RequestsInputDecoder.commandsHeaderLength();
-        int commandCount = MessageList.countMessages(inputBytes, listOffset, requests.commandsLength());
-        int connectionId = requests.connectionId();
-        long session = connections.findConnectedSession(requests.sessionId(), connectionId);
-        long firstSequence = requests.firstSequence();
+    /** Handles a well-formed RequestsInput. */
+    void handleRequests(long frame, int shardId) {
+        int commandCount = input.countNestedMessages(frame);
+        int connectionId = WireFields.CONNECTION_ID.get(frame);
+        long session = connections.findConnectedSession(WireFields.SESSION_ID.get(frame), connectionId);
+        long firstSequence = WireFields.FIRST_SEQUENCE.get(frame);
         IgnoreReason ignoreReason =
-                session == NO_RECORD ? IgnoreReason.STALE_CONNECTION : checkRequests(session, commandCount);
+                session == NO_RECORD ? IgnoreReason.STALE_CONNECTION : checkRequests(frame, session, commandCount);
         if (ignoreReason != null) {
             events.beginMessage(ignoredOutput, OutputRecord.ROUTE_GATEWAY, shardId)
-                    .sessionId(requests.sessionId())
+                    .sessionId(WireFields.SESSION_ID.get(frame))
                     .connectionId(connectionId)
                     .firstSequence(firstSequence)
                     .reason(ignoreReason);
             return;
         }
         sessions.table.prepareWrite(session);
-        SessionRecord.CONFIRMED_SEQUENCE.set(session, getConfirmedSequence(session));
+        SessionRecord.CONFIRMED_SEQUENCE.set(session, getConfirmedSequence(frame, session));
         sessions.discardResults(session, SessionRecord.CONFIRMED_SEQUENCE.get(session));
-        boolean isExpired = requests.expiresAtMs() != 0 && state.getNowMs() > requests.expiresAtMs();
-        for (int i = 0, itemOffset = listOffset; i < commandCount; i++) {
-            int commandOffset = itemOffset + MessageList.LENGTH_BYTES;
-            int commandLength = MessageList.getMessageLength(inputBytes, itemOffset);
-            itemOffset = commandOffset + commandLength;
+        boolean isExpired =
+                WireFields.EXPIRES_AT_MS.get(frame) != 0 && state.getNowMs() > WireFields.EXPIRES_AT_MS.get(frame);
+        long command = frame + WireFields.FIRST_COMMAND_OFFSET;
+        for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
             long sequence = firstSequence + i;
             if (sequence <= SessionRecord.LAST_SEQUENCE.get(session)) {
-                answerResend(session, sequence, shardId);
+                answerResend(frame, session, sequence, shardId);
                 continue;
             }
             SessionRecord.LAST_SEQUENCE.set(session, sequence);
             long record = sessions.appendResult(session, sequence);
             ResultRecord.POSITION.set(record, GlobalRecord.POSITION.get(state.global));
             result.beginCommand(record);
-            result.endCommand(
-                    isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, commandOffset, commandLength));
+            result.endCommand(isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, command));
             events.emitResult(shardId, connectionId, record);
         }
     }
 
-    private @Nullable IgnoreReason checkRequests(long session, int commandCount) {
-        long firstSequence = requests.firstSequence();
+    private @Nullable IgnoreReason checkRequests(long frame, long session, int commandCount) {
+        long firstSequence = WireFields.FIRST_SEQUENCE.get(frame);
         if (commandCount < 1
                 || commandCount > Limits.MAX_COMMANDS_PER_FRAME
                 || firstSequence < 1
                 || firstSequence > MAX_FIRST_SEQUENCE
-                || requests.skippedCount() < 0) {
+                || WireFields.SKIPPED_COUNT.get(frame) < 0) {
             return IgnoreReason.MALFORMED;
         }
         long lastSequence = SessionRecord.LAST_SEQUENCE.get(session);
-        if (firstSequence > lastSequence && firstSequence - 1 - requests.skippedCount() != lastSequence) {
+        if (firstSequence > lastSequence && firstSequence - 1 - WireFields.SKIPPED_COUNT.get(frame) != lastSequence) {
             return IgnoreReason.OUT_OF_ORDER;
         }
         int newCount = Math.clamp(firstSequence + commandCount - 1 - lastSequence, 0, commandCount);
         int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - Limits.SESSION_WINDOW_SIZE;
         boolean hasRoom =
-                excessCount <= 0 || sessions.hasResultsUpTo(session, getConfirmedSequence(session), excessCount);
+                excessCount <= 0 || sessions.hasResultsUpTo(session, getConfirmedSequence(frame, session), excessCount);
         return hasRoom ? null : IgnoreReason.WINDOW_FULL;
     }
 
-    private long getConfirmedSequence(long session) {
+    private long getConfirmedSequence(long frame, long session) {
         return Math.max(
                 SessionRecord.CONFIRMED_SEQUENCE.get(session),
-                requests.firstSequence() - 1 - requests.unconfirmedCount());
+                WireFields.FIRST_SEQUENCE.get(frame) - 1 - WireFields.UNCONFIRMED_COUNT.get(frame));
     }
 
-    private void answerResend(long session, long sequence, int shardId) {
+    private void answerResend(long frame, long session, long sequence, int shardId) {
         long record = sessions.findResult(session, sequence);
         if (record != NO_RECORD) {
-            events.emitResult(shardId, requests.connectionId(), record);
+            events.emitResult(shardId, WireFields.CONNECTION_ID.get(frame), record);
             return;
         }
         boolean isDiscarded = sequence <= SessionRecord.CONFIRMED_SEQUENCE.get(session);
         events.beginMessage(missingResult, OutputRecord.ROUTE_GATEWAY, shardId)
-                .sessionId(requests.sessionId())
-                .connectionId(requests.connectionId())
+                .sessionId(WireFields.SESSION_ID.get(frame))
+                .connectionId(WireFields.CONNECTION_ID.get(frame))
                 .sequence(sequence)
                 .code(isDiscarded ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED);
     }

@@ -1,0 +1,89 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import org.agrona.UnsafeApi;
+
+/**
+ * The fields of the frequent inputs, at the generated decoders' offsets. Each takes the address of a message's header in
+ * the {@link InputBuffer}, and has no bounds check of its own.
+ */
+final class WireFields {
+    private static final int BLOCK = Messages.HEADER_BYTES;
+
+    /** The length that precedes a message in a list. */
+    static final Field.Uint16 ITEM_LENGTH = new Field.Uint16("length", -MessageList.LENGTH_BYTES);
+
+    static final Field.Int32 HEADER = new Field.Int32("header", 0);
+    static final Field.Uint8 BLOCK_LENGTH =
+            new Field.Uint8("blockLength", MessageHeaderDecoder.blockLengthEncodingOffset());
+    static final Field.Uint8 TEMPLATE_ID =
+            new Field.Uint8("templateId", MessageHeaderDecoder.templateIdEncodingOffset());
+
+    // RequestsInput.
+    static final Field.Int32 SESSION_ID =
+            new Field.Int32("sessionId", BLOCK + RequestsInputDecoder.sessionIdEncodingOffset());
+    static final Field.Int32 CONNECTION_ID =
+            new Field.Int32("connectionId", BLOCK + RequestsInputDecoder.connectionIdEncodingOffset());
+    static final Field.Int64 FIRST_SEQUENCE =
+            new Field.Int64("firstSequence", BLOCK + RequestsInputDecoder.firstSequenceEncodingOffset());
+    static final Field.Int32 SKIPPED_COUNT =
+            new Field.Int32("skippedCount", BLOCK + RequestsInputDecoder.skippedCountEncodingOffset());
+    static final Field.Uint16 UNCONFIRMED_COUNT =
+            new Field.Uint16("unconfirmedCount", BLOCK + RequestsInputDecoder.unconfirmedCountEncodingOffset());
+    static final Field.Int64 EXPIRES_AT_MS =
+            new Field.Int64("expiresAtMs", BLOCK + RequestsInputDecoder.expiresAtMsEncodingOffset());
+    static final int FIRST_COMMAND_OFFSET =
+            BLOCK + RequestsInputDecoder.BLOCK_LENGTH + Short.BYTES + MessageList.LENGTH_BYTES;
+
+    // PlaceOrder, and PlaceConditionalOrder, whose block starts with that of PlaceOrder.
+    static final Field.Uint16 MARKET_ID =
+            new Field.Uint16("marketId", BLOCK + PlaceOrderDecoder.marketIdEncodingOffset());
+    static final Field.Uint8 SIDE = new Field.Uint8("side", BLOCK + PlaceOrderDecoder.sideEncodingOffset());
+    static final Field.Uint8 TIME_IN_FORCE =
+            new Field.Uint8("timeInForce", BLOCK + PlaceOrderDecoder.timeInForceEncodingOffset());
+    static final Field.Uint8 FLAGS = new Field.Uint8("flags", BLOCK + PlaceOrderDecoder.flagsEncodingOffset());
+    static final Field.Uint8 SELF_TRADE =
+            new Field.Uint8("selfTrade", BLOCK + PlaceOrderDecoder.selfTradeEncodingOffset());
+    static final Field.Int64 PRICE_TICKS =
+            new Field.Int64("priceTicks", BLOCK + PlaceOrderDecoder.priceTicksEncodingOffset());
+    static final Field.Int64 QUANTITY_LOTS =
+            new Field.Int64("quantityLots", BLOCK + PlaceOrderDecoder.quantityLotsEncodingOffset());
+    static final Field.Uint8 TRIGGER_KIND =
+            new Field.Uint8("triggerKind", BLOCK + PlaceConditionalOrderDecoder.triggerKindEncodingOffset());
+    static final Field.Int64 TRIGGER_PRICE_TICKS = new Field.Int64(
+            "triggerPriceTicks", BLOCK + PlaceConditionalOrderDecoder.triggerPriceTicksEncodingOffset());
+    static final Field.Int64 EXPIRE_TIME_MS =
+            new Field.Int64("expireTimeMs", BLOCK + PlaceConditionalOrderDecoder.expireTimeMsEncodingOffset());
+
+    /** The first field of CancelOrder, AmendOrder and OrderQuery. */
+    static final Field.Int64 ORDER_ID = new Field.Int64("orderId", BLOCK + AmendOrderDecoder.orderIdEncodingOffset());
+
+    static final Field.Int64 AMEND_PRICE_TICKS =
+            new Field.Int64("priceTicks", BLOCK + AmendOrderDecoder.priceTicksEncodingOffset());
+    static final Field.Int64 AMEND_QUANTITY_LOTS =
+            new Field.Int64("quantityLots", BLOCK + AmendOrderDecoder.quantityLotsEncodingOffset());
+
+    private WireFields() {}
+
+    /** Returns the message after {@code message} in a list. */
+    static long getNextMessage(long message) {
+        return message + ITEM_LENGTH.get(message) + MessageList.LENGTH_BYTES;
+    }
+
+    /** Returns the address of the group or variable-length field that follows the block. */
+    static long getTail(long message) {
+        return message + BLOCK + BLOCK_LENGTH.get(message);
+    }
+
+    /** Returns whether the ShortText that follows the block has any bytes. */
+    static boolean hasText(long message) {
+        return UnsafeApi.getByte(getTail(message)) != 0;
+    }
+}
