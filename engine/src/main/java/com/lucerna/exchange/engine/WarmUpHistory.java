@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
