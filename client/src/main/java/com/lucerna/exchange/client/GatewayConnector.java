@@ -24,6 +24,8 @@ final class GatewayConnector implements LinkListener {
     private static final int MAX_BACKOFF_MS = 500;
     /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
     private static final int CONNECT_TIMEOUT_FACTOR = 2;
+    /** Each timeout doubles the next one: abandoning queued handshakes in a login storm only lengthens the queue. */
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     /**
      * A first login exceeds the previous client's connection number by far, and each reconnect adds one. So a client
      * whose slot was taken over is told that it is stale, and never mistakes the other client's results for its own.
@@ -38,6 +40,7 @@ final class GatewayConnector implements LinkListener {
     private boolean isConnecting;
     private int gatewayIndex;
     private int failureCount;
+    private int timeoutCount;
     private long deadlineMs;
     private long connectionNumber;
 
@@ -53,6 +56,7 @@ final class GatewayConnector implements LinkListener {
         if (!isConnecting) {
             isConnecting = true;
             failureCount = 0;
+            timeoutCount = 0;
             startAttempt();
         }
     }
@@ -81,6 +85,7 @@ final class GatewayConnector implements LinkListener {
             if (candidate == null) {
                 startAttempt();
             } else {
+                timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLINGS);
                 failAttempt("the login timed out");
             }
         }
@@ -99,7 +104,7 @@ final class GatewayConnector implements LinkListener {
 
     private void startAttempt() {
         gatewayIndex = (gatewayIndex + 1) % options.gateways().size();
-        deadlineMs = group.getNowMs() + (long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR;
+        deadlineMs = group.getNowMs() + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
         candidate = group.network.connect(options.gateways().get(gatewayIndex), LinkKind.CLIENT, this);
     }
 
