@@ -39,6 +39,7 @@ import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
+import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
 import java.time.Duration;
@@ -81,6 +82,7 @@ final class ConsensusAgent implements Agent {
     private final OutputReleaser releaser;
     private final AtomicBoolean isLogSpaceLow;
     private final PeerStatusEncoder peerStatusEncoder = new PeerStatusEncoder();
+    private final Histogram cycleNs;
     private Runnable reportUpdater = () -> {};
     private ServingStatus orderStatus;
     private volatile ServingStatus feedStatus;
@@ -130,7 +132,8 @@ final class ConsensusAgent implements Agent {
                         OperatorNode.SIGNATURE_VERIFIER,
                         spec.cluster().rulesVersion()),
                 environment.engineDecorator());
-        appender = new LogAppender(spec, raft, replica);
+        appender = new LogAppender(spec, raft, replica, environment.metrics());
+        cycleNs = environment.metrics().createHistogram("consensus_cycle_ns", "Length of a duty cycle that had work");
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
         importer = spec.sourceCluster() == null
                 ? null
@@ -155,6 +158,7 @@ final class ConsensusAgent implements Agent {
 
     @Override
     public int doWork() {
+        long startNs = clock.nanoTime();
         int workCount = network.poll();
         long nowNs = clock.nanoTime();
         workCount += appendEntries(nowNs) + raft.poll();
@@ -174,6 +178,9 @@ final class ConsensusAgent implements Agent {
         if (nowNs - nextLinkCheckNs >= 0) {
             runTimers(nowNs);
             workCount++;
+        }
+        if (workCount > 0) {
+            cycleNs.recordValue(clock.nanoTime() - startNs);
         }
         return workCount;
     }

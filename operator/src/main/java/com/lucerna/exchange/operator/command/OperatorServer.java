@@ -55,7 +55,7 @@ final class OperatorServer {
                 cluster.sourceGeneration() == 0 ? null : deployment.loadCluster(cluster.sourceGeneration()),
                 operatorId,
                 deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT));
-        WarmUp.prepareRarePaths(spec);
+        WarmUp.prepareRarePaths();
         String name = Deployment.getOperatorName(generation, operatorId);
         LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
         TlsCredentials credentials = TlsCredentials.load(deployment, name);

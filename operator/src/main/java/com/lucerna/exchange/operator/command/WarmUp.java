@@ -1,10 +1,6 @@
 package com.lucerna.exchange.operator.command;
 
-import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.Engines;
-import com.lucerna.exchange.engine.FrozenState;
-import com.lucerna.exchange.operator.OperatorNode;
-import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -12,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.jar.JarFile;
 import java.util.zip.ZipEntry;
-import org.agrona.ExpandableArrayBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,23 +21,12 @@ final class WarmUp {
     private static final List<String> PACKAGES =
             List.of("operator/", "consensus/", "engine/", "protocol/", "storage/", "transport/");
     private static final String CLASS_SUFFIX = ".class";
-    private static final int FREEZE_COUNT = 20;
 
     private WarmUp() {}
 
-    static void prepareRarePaths(OperatorSpec spec) {
+    static void prepareRarePaths() {
         loadClasses();
-        try (Engine engine = Engines.createEngine(
-                spec.createGenesis(),
-                OperatorNode.SIGNATURE_VERIFIER,
-                spec.cluster().rulesVersion())) {
-            var chunk = new ExpandableArrayBuffer();
-            for (int i = 0; i < FREEZE_COUNT; i++) {
-                try (FrozenState view = engine.freeze()) {
-                    view.encodeNextChunk(chunk, 0);
-                }
-            }
-        }
+        Engines.warmUpCompiler();
     }
 
     private static void loadClasses() {

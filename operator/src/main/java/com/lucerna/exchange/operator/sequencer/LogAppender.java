@@ -6,6 +6,8 @@ import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.telemetry.Histogram;
+import com.lucerna.exchange.telemetry.Metrics;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.LongArrayQueue;
@@ -22,9 +24,12 @@ public final class LogAppender {
     private final RaftNode raft;
     private final Replica replica;
     private final LogEntry entry = new LogEntry();
-    /** Index and length, alternately, of the appended entries that are not yet done. */
+    /** The index, the length and the append time of each of the appended entries that are not yet done. */
     private final LongArrayQueue outstanding = new LongArrayQueue();
 
+    private final Histogram entryBytes;
+    private final Histogram verificationNs;
+    private long cycleTimeNs;
     private ClusterState projectedState = ClusterState.createGenesis(0, 0);
     private long projectedTerm = NO_TERM;
     private long lastAppendedTerm = NO_TERM;
@@ -32,7 +37,10 @@ public final class LogAppender {
     private long outstandingBytes;
     private long lastProgressNs;
 
-    public LogAppender(OperatorSpec spec, RaftNode raft, Replica replica) {
+    public LogAppender(OperatorSpec spec, RaftNode raft, Replica replica, Metrics metrics) {
+        entryBytes = metrics.createHistogram("entry_bytes", "Size of the entries that this leader appends");
+        verificationNs =
+                metrics.createHistogram("entry_verification_ns", "Time from appending an entry until it is verified");
         this.generation = spec.getGeneration();
         this.maxOutstandingCount = spec.settings().pipelineSlotCount() / 2;
         this.raft = raft;
@@ -41,6 +49,7 @@ public final class LogAppender {
 
     /** Observes changes of leadership and the progress of appended entries. Call it in every duty cycle. */
     public void updateProjection(long nowNs) {
+        cycleTimeNs = nowNs;
         if (!replica.isLoaded() || raft.getTerm() != projectedTerm) {
             projectedTerm = NO_TERM;
         }
@@ -61,6 +70,7 @@ public final class LogAppender {
         while (!outstanding.isEmpty() && outstanding.peekLong() <= doneIndex) {
             outstanding.pollLong();
             outstandingBytes -= outstanding.pollLong();
+            verificationNs.recordValue(nowNs - outstanding.pollLong());
         }
     }
 
@@ -103,6 +113,8 @@ public final class LogAppender {
         lastAppendedIndex = index;
         outstanding.addLong(index);
         outstanding.addLong(length);
+        outstanding.addLong(cycleTimeNs);
+        entryBytes.recordValue(length);
         outstandingBytes += length;
         return true;
     }
@@ -112,7 +124,7 @@ public final class LogAppender {
     }
 
     public int getOutstandingCount() {
-        return outstanding.size() / 2;
+        return outstanding.size() / 3;
     }
 
     public long getOutstandingBytes() {
