@@ -79,7 +79,7 @@ final class WarmUpHistory {
                 indexTicks =
                         Math.clamp(indexTicks + (drawBelow(8) == 0 ? 100L : 1L) * (drawBelow(9) - 4), 5_000, 20_000);
                 reportPrices();
-                addDeposit(FIRST_ACCOUNT_ID + drawBelow(ACCOUNT_LIMIT - FIRST_ACCOUNT_ID), 500 * CASH_UNIT);
+                addDeposit(16 * drawBelow(5), 50 * CASH_UNIT);
             }
             for (int frameCount = drawBelow(9); frameCount > 0; frameCount--) {
                 int accountId = FIRST_ACCOUNT_ID + drawBelow(ACCOUNT_LIMIT - FIRST_ACCOUNT_ID);
@@ -143,7 +143,7 @@ final class WarmUpHistory {
         sendCommands(Limits.ADMIN_KEY_ID);
         for (int accountId = FIRST_ACCOUNT_ID; accountId < ACCOUNT_LIMIT; accountId++) {
             addLogin(accountId);
-            addDeposit(accountId, (accountId % 16 == 0 ? 300 : 10_000_000) * CASH_UNIT);
+            addDeposit(accountId, (isLeveraged(accountId) ? 300 : 10_000_000) * CASH_UNIT);
             executeBatch();
         }
     }
@@ -169,7 +169,7 @@ final class WarmUpHistory {
         String clientOrderId = accountId % 4 == 1 ? "warm-up-" + drawBelow(200) : "";
         boolean isById = clientOrderId.isEmpty() || drawBelow(2) == 0;
         if (kind < 450) {
-            addOrder(clientOrderId);
+            addOrder(accountId, clientOrderId);
         } else if (kind < 790) {
             commands.end(commands.begin(new CancelOrderEncoder())
                     .orderId(isById ? orderId : 0)
@@ -188,10 +188,10 @@ final class WarmUpHistory {
         }
     }
 
-    private void addOrder(String clientOrderId) {
-        int kind = drawBelow(100);
+    private void addOrder(int accountId, String clientOrderId) {
+        int kind = drawBelow(isLeveraged(accountId) ? 7 : 100);
         int marketId = 1 + drawBelow(MARKET_COUNT);
-        Side side = drawBelow(2) == 0 ? Side.BUY : Side.SELL;
+        Side side = (isLeveraged(accountId) ? accountId / 16 % 2 : drawBelow(2)) == 0 ? Side.BUY : Side.SELL;
         long distanceTicks = kind < 16 ? -drawBelow(30) : drawBelow(kind < 80 ? 30 : 1_000);
         long priceTicks = indexTicks + (side == Side.BUY ? -distanceTicks : distanceTicks);
         if (kind >= 98) {
@@ -290,6 +290,11 @@ final class WarmUpHistory {
         };
         engine.query(
                 drawBelow(ACCOUNT_LIMIT), writer.getBuffer(), 0, MessageWriter.getMessageLength(query), scratch, 0);
+    }
+
+    /** Such an account has little cash, and only takes liquidity on one side. */
+    private static boolean isLeveraged(int accountId) {
+        return accountId % 16 == 0;
     }
 
     private int drawBelow(int bound) {
