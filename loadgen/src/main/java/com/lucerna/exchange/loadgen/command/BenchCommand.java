@@ -33,7 +33,13 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description =
                 "Run a workload file against a new cluster on this machine, or a running one, and check the promises. The exit code is 3 if one is broken.",
-        subcommands = {WorkerCommand.class, ControlCommand.class, MergeCommand.class})
+        subcommands = {
+            WorkerCommand.class,
+            ControlCommand.class,
+            MergeCommand.class,
+            EchoCommand.class,
+            EchoServerCommand.class
+        })
 public final class BenchCommand implements Subcommand, Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
@@ -110,7 +116,8 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         unsupported.forEach(run.getContext().observations()::addSkippedFeature);
         printer.accept("listing markets and funding accounts");
         run.getController().setUpExchange();
-        return run.runWorkload();
+        run.runLoad();
+        return run.collectResults();
     }
 
     private static String describeRun(RunPlan plan, Topology topology) {

@@ -64,7 +64,7 @@ final class WorkerCommand implements Runnable {
                     + (context.plan().getWorkerCount() - 1) + "]");
         }
         LongSupplier startTime =
-                isSupervised ? followSupervisor()::join : Long.valueOf(options.parseStartTimeMs())::longValue;
+                isSupervised ? followSupervisor()::join : checkPreloadEndsBefore(options.parseStartTimeMs());
         var worker = new Worker(context, workerIndex, ServerOptions.checkCount("--threads", threadCount), isSpinning);
         PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
         try (ScheduledExecutorService printer = Executors.newSingleThreadScheduledExecutor()) {
@@ -78,6 +78,18 @@ final class WorkerCommand implements Runnable {
                     TimeUnit.MILLISECONDS);
             options.writeResult(context, workerIndex, worker.runWorkload(startTime));
         }
+    }
+
+    /** Returns a supplier of {@code startTimeMs} that throws if the other workers have begun to observe the markets. */
+    private static LongSupplier checkPreloadEndsBefore(long startTimeMs) {
+        return () -> {
+            double lateSeconds = (System.currentTimeMillis() - startTimeMs) / 1e3 + Worker.LEAD_SECONDS;
+            if (lateSeconds > 0) {
+                throw new UserInputException("The preload ended lateSeconds=" + (float) lateSeconds
+                        + " too late; pass a later --start-time");
+            }
+            return startTimeMs;
+        };
     }
 
     /** Reads the start time from the standard input, and ends the process when the supervisor closes that. */

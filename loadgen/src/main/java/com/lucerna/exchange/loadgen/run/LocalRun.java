@@ -68,14 +68,18 @@ public final class LocalRun {
         return controller;
     }
 
-    /** Waits for the preload, runs the workload, and returns the results of all processes. */
-    public List<ProcessResult> runWorkload() {
+    /** Waits for the preload, and runs the workload until the workers and the events have ended. */
+    public void runLoad() {
         waitUntil(() -> workers.stream().allMatch(worker -> worker.getProgress().stage() == Progress.Stage.READY));
         long startTimeMs = System.currentTimeMillis() + (long) (START_DELAY_SECONDS * 1e3);
         context.clock().setStartTimeMs(startTimeMs);
         workers.forEach(worker -> worker.sendStartTime(startTimeMs));
         CompletableFuture<Boolean> events = controller.startRun();
         waitUntil(() -> events.isDone() && workers.stream().allMatch(WorkerProcess::hasFinished));
+    }
+
+    /** Makes the controller's final checks, and returns the results of all processes. */
+    public List<ProcessResult> collectResults() {
         controller.finishRun();
         ProcessResult ownResult = ResultFiles.createResult(
                 context, source, ProcessResult.CONTROLLER_INDEX, null, ResultFiles.UNLIMITED_BYTES);

@@ -2,14 +2,12 @@ package com.lucerna.exchange.loadgen.worker;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.client.ExchangeClient;
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.feed.BestPrices;
 import com.lucerna.exchange.loadgen.feed.FeedLatencyProbe;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.result.LoadRecorder;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.loadgen.session.Futures;
-import com.lucerna.exchange.loadgen.session.RunClock;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.worker.Progress.Stage;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -104,11 +102,6 @@ public final class Worker {
     }
 
     private void offerLoad() {
-        RunClock clock = context.clock();
-        if (clock.getRunSeconds() > 1 - LEAD_SECONDS) {
-            throw new UserInputException("The preload ended at runSeconds=" + (float) clock.getRunSeconds()
-                    + " but must end " + LEAD_SECONDS + " s before the start time; pass a later --start-time");
-        }
         waitUntil(-LEAD_SECONDS);
         CompletableFuture<Boolean> observersStarted = threads.getLast().submitTask(observers::startObserving);
         runOnGroups(LoadGroup::startLoad);

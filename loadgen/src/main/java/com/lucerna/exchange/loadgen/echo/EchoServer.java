@@ -1,0 +1,116 @@
+package com.lucerna.exchange.loadgen.echo;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.CloseHelper;
+
+/**
+ * One hop of an echo chain. The last hop returns each message. Any other forwards it to all its next hops and returns
+ * the first reply, as a leader does with its two followers.
+ */
+public final class EchoServer implements AutoCloseable {
+    /** About the size of an order. A message starts with its big-endian sequence number, from 1. */
+    static final int MESSAGE_BYTES = 64;
+
+    private static final int MAX_CONNECTION_COUNT = 2_000;
+    private static final int CONNECT_TIMEOUT_MS = 10_000;
+
+    private final ServerSocket listener;
+    private final List<InetSocketAddress> nextHops;
+    private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
+
+    public EchoServer(InetSocketAddress address, List<InetSocketAddress> nextHops) throws IOException {
+        this.nextHops = nextHops;
+        listener = new ServerSocket(address.getPort(), MAX_CONNECTION_COUNT, address.getAddress());
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) listener.getLocalSocketAddress();
+    }
+
+    /** Serves until {@link #close()}. */
+    public void serveClients() throws IOException {
+        try {
+            while (true) {
+                Socket client = listener.accept();
+                if (clients.size() >= MAX_CONNECTION_COUNT) {
+                    client.close();
+                    continue;
+                }
+                clients.add(client);
+                Thread.ofPlatform().daemon().start(() -> forwardRequests(client));
+            }
+        } catch (IOException e) {
+            if (!listener.isClosed()) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.quietClose(listener);
+        CloseHelper.quietCloseAll(clients);
+    }
+
+    static Socket connectSocket(InetSocketAddress address) throws IOException {
+        var socket = new Socket();
+        socket.setTcpNoDelay(true);
+        socket.connect(address, CONNECT_TIMEOUT_MS);
+        return socket;
+    }
+
+    /** Returns false at the end of the stream. */
+    static boolean readMessage(Socket socket, ByteBuffer message) throws IOException {
+        return socket.getInputStream().readNBytes(message.array(), 0, MESSAGE_BYTES) == MESSAGE_BYTES;
+    }
+
+    private void forwardRequests(Socket client) {
+        List<Socket> targets = new ArrayList<>();
+        try {
+            client.setTcpNoDelay(true);
+            var lastReplySequence = new AtomicLong();
+            for (InetSocketAddress nextHop : nextHops) {
+                Socket target = connectSocket(nextHop);
+                targets.add(target);
+                Thread.ofPlatform().daemon().start(() -> returnReplies(target, client, lastReplySequence));
+            }
+            List<Socket> receivers = targets.isEmpty() ? List.of(client) : targets;
+            ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
+            while (readMessage(client, message)) {
+                for (Socket receiver : receivers) {
+                    receiver.getOutputStream().write(message.array());
+                }
+            }
+        } catch (IOException _) {
+            // The client sees the close, and counts its unanswered messages.
+        } finally {
+            CloseHelper.quietCloseAll(targets);
+            CloseHelper.quietClose(client);
+            clients.remove(client);
+        }
+    }
+
+    private static void returnReplies(Socket target, Socket client, AtomicLong lastReplySequence) {
+        ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
+        try {
+            while (readMessage(target, message)) {
+                synchronized (client) {
+                    if (lastReplySequence.compareAndSet(message.getLong(0) - 1, message.getLong(0))) {
+                        client.getOutputStream().write(message.array());
+                    }
+                }
+            }
+        } catch (IOException _) {
+            // The other next hops go on answering.
+        }
+    }
+}
