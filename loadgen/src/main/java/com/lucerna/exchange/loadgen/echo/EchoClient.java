@@ -26,7 +26,7 @@ public final class EchoClient {
             long intervalNs = TimeUnit.SECONDS.toNanos(1) / messagesPerSecond;
             Thread.ofPlatform().daemon().start(() -> sendMessages(socket, startNs, intervalNs, messageCount));
             ByteBuffer reply = ByteBuffer.allocate(EchoServer.MESSAGE_BYTES);
-            while (latency.getTotalCount() < messageCount && EchoServer.readMessage(socket, reply)) {
+            while (latency.getTotalCount() < messageCount && EchoServer.readMessage(socket, reply.array())) {
                 latency.recordValue(Math.max(0, System.nanoTime() - startNs - reply.getLong(0) * intervalNs) / 1_000);
             }
         } catch (SocketTimeoutException _) {
@@ -46,7 +46,8 @@ public final class EchoClient {
                 while (dueNs - System.nanoTime() > 0) {
                     LockSupport.parkNanos(dueNs - System.nanoTime());
                 }
-                socket.getOutputStream().write(message.putLong(0, sequence).array());
+                message.putLong(0, sequence);
+                socket.getOutputStream().write(message.array());
             }
         } catch (IOException _) {
             // The reader sees the same failure.

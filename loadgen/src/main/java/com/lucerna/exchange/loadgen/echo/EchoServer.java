@@ -69,8 +69,8 @@ public final class EchoServer implements AutoCloseable {
     }
 
     /** Returns false at the end of the stream. */
-    static boolean readMessage(Socket socket, ByteBuffer message) throws IOException {
-        return socket.getInputStream().readNBytes(message.array(), 0, MESSAGE_BYTES) == MESSAGE_BYTES;
+    static boolean readMessage(Socket socket, byte[] message) throws IOException {
+        return socket.getInputStream().readNBytes(message, 0, MESSAGE_BYTES) == MESSAGE_BYTES;
     }
 
     private void forwardRequests(Socket client) {
@@ -85,7 +85,7 @@ public final class EchoServer implements AutoCloseable {
             }
             List<Socket> receivers = targets.isEmpty() ? List.of(client) : targets;
             ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
-            while (readMessage(client, message)) {
+            while (readMessage(client, message.array())) {
                 for (Socket receiver : receivers) {
                     receiver.getOutputStream().write(message.array());
                 }
@@ -102,7 +102,7 @@ public final class EchoServer implements AutoCloseable {
     private static void returnReplies(Socket target, Socket client, AtomicLong lastReplySequence) {
         ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
         try {
-            while (readMessage(target, message)) {
+            while (readMessage(target, message.array())) {
                 synchronized (client) {
                     if (lastReplySequence.compareAndSet(message.getLong(0) - 1, message.getLong(0))) {
                         client.getOutputStream().write(message.array());
