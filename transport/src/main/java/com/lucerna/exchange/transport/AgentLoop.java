@@ -163,6 +163,7 @@ public final class AgentLoop implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private void spinUntilIdle(Agent agent) throws Exception {
         state.set(NOTIFIED);
         long lastWorkNs = System.nanoTime();
@@ -170,7 +171,8 @@ public final class AgentLoop implements AutoCloseable {
             if (agent.doWork() > 0) {
                 lastWorkNs = System.nanoTime();
             } else if (System.nanoTime() - lastWorkNs < spinNs) {
-                Thread.onSpinWait();
+                // Lets a thread that was woken on this core run now instead of at the end of the time slice.
+                Thread.yield();
             } else {
                 return;
             }
