@@ -9,8 +9,13 @@ public enum Scenario {
     /** Upgrades, each with at most one fault at a chosen step of the handoff, and a limit on the gap. */
     UPGRADE,
     /** Upgrades during overlapping faults on both clusters. */
-    UPGRADE_WITH_MIXED_FAULTS;
+    UPGRADE_WITH_MIXED_FAULTS,
+    /** One of a bare majority loses its latest entries while the others that hold them are unreachable. */
+    LOST_DISK,
+    /** The same in blue or in green, at a step of the handoff. */
+    UPGRADE_WITH_LOST_DISK;
 
+    private static final int LOST_DISK_COUNT = 3;
     private static final long MIXED_DURATION_MS = 5_000;
 
     /** Returns the scenario of a seed when none is chosen. */
@@ -24,6 +29,14 @@ public enum Scenario {
             case MIXED_FAULTS -> simulation.runForMs(FaultSchedules.scheduleMixedFaults(simulation, MIXED_DURATION_MS));
             case UPGRADE -> Upgrades.runWithStepFaults(simulation);
             case UPGRADE_WITH_MIXED_FAULTS -> Upgrades.runWithMixedFaults(simulation);
+            case LOST_DISK -> {
+                for (int count = 0; count < LOST_DISK_COUNT; count++) {
+                    simulation.waitUntilHealthy();
+                    long lagMs = simulation.environment.scheduler().drawLogUniform(1, 2_000);
+                    LostDiskSchedule.runOn(simulation, simulation.getActiveCluster(), () -> simulation.runForMs(lagMs));
+                }
+            }
+            case UPGRADE_WITH_LOST_DISK -> Upgrades.runWithLostDisk(simulation);
         }
     }
 }

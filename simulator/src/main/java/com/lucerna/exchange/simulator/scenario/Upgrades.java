@@ -142,6 +142,16 @@ final class Upgrades {
         upgrade.finish(upgrade.waitForOutcome());
     }
 
+    static void runWithLostDisk(Simulation simulation) {
+        var upgrade = new Upgrade(simulation, drawOperatorCount(simulation));
+        upgrade.startGreen();
+        upgrade.announce();
+        SimulatedCluster cluster = simulation.injector.pickElement(List.of(upgrade.blue, upgrade.green));
+        Upgrade.Step step = simulation.injector.pickElement(List.of(Upgrade.Step.values()));
+        LostDiskSchedule.runOn(simulation, cluster, () -> upgrade.runToStep(step));
+        upgrade.finish(upgrade.waitForOutcome());
+    }
+
     private static int drawOperatorCount(Simulation simulation) {
         return simulation.injector.pickElement(List.of(3, 3, 5));
     }
