@@ -51,7 +51,7 @@ final class FollowerReplication {
         long previousIndex = request.previousIndex();
         if (!containsEntry(previousIndex, request.previousTerm())) {
             if (request.isAtBase() == Flag.YES) {
-                requiredSnapshotIndex = previousIndex;
+                requireSnapshot(previousIndex);
             }
             long hintIndex = state.findLastIndexAtOrBelowTerm(previousIndex - 1, request.previousTerm());
             outbox.sendAppendReply(
@@ -72,6 +72,14 @@ final class FollowerReplication {
         isReplyRequired |= request.isReplyRequired() == Flag.YES;
         if (!isStored) {
             sendReply(AppendStatus.LOG_FULL);
+        }
+    }
+
+    /** The leader cannot send the entry that would replace a conflicting one at {@code index}, so it is removed here. */
+    private void requireSnapshot(long index) {
+        requiredSnapshotIndex = index;
+        if (index > log.getBaseIndex() && index <= log.getLastIndex()) {
+            state.truncateLog(index);
         }
     }
 

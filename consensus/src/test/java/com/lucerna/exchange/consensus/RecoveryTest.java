@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     private final TestCluster cluster = TestCluster.createRunning(3, 1);
@@ -152,8 +153,9 @@ class RecoveryTest {
         assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isBetween(1000L, 2200L);
     }
 
-    @Test
-    void revokesCommitThatRollbackLostBeforeRelease() {
+    @ParameterizedTest(name = "isPruned={0}")
+    @ValueSource(booleans = {false, true})
+    void revokesCommitThatRollbackLostBeforeRelease(boolean isPruned) {
         cluster.hasRolledBackDisk = true;
         MemoryLog oldDisk = cluster.nodes[leaderId].log.copyDurableState();
         cluster.isolate(laggingId);
@@ -166,6 +168,9 @@ class RecoveryTest {
         cluster.isolate(followerId);
         cluster.restart(leaderId, oldDisk);
         cluster.commitEntries(3);
+        if (isPruned) {
+            cluster.nodes[cluster.findLeader()].log.prunePrefix(index);
+        }
         cluster.heal();
         cluster.waitUntilConverged();
 
