@@ -57,3 +57,7 @@ one. A truncation starts a new segment instead, and the rest of the old one is r
 
 Validating only the last segment at start was rejected too. Damage would surface during a later read, and the scan is
 small beside the replay of the same entries.
+
+## Throughput
+One log, 1 GiB of 8 KiB entries, one run at a load average of 40: 476 MB/s while filling new segments, 778 MB/s into
+recycled ones, 514 MB/s for a reader behind the cache, and 1.8 s for the start-up scan.

@@ -14,3 +14,7 @@ handshakes may arrive at once. Listeners may be called only from `poll`.
 - One `unwrap` can finish the handshake and return application data. Treating that as an error broke 39 of 40
   connections of a JDK client that sent at once. Our own clients never showed it, because they wait for the server.
 - `ENOTCONN` is an unchecked exception. A reset by a peer stopped two operators before links caught it.
+
+## Measured
+One run at a load average of 40, both ends in one process: 9,000 connections at 3,300 handshakes a second, and 11.7 KB of
+resident memory for each end, kernel buffers excluded.

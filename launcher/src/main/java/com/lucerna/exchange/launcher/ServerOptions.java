@@ -31,6 +31,10 @@ final class ServerOptions {
                         "-Xms512m", "-XX:+AlwaysPreTouch", "-D" + AgentLoop.SPIN_LOOPS_PROPERTY + "=" + SPIN_LOOPS));
             }
         }
+        if (node.kind() == Node.Kind.GATEWAY) {
+            // Compiles cold branches too, so that a failover or handoff does not deoptimize the order path.
+            options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+        }
         String extraOptions =
                 Objects.requireNonNullElse(System.getenv(OPTIONS_VARIABLE), "").strip();
         if (!extraOptions.isEmpty()) {
