@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 public final class ScheduledSender implements ClientThread.Sender {
     /** Bounds the time for which a backlog keeps the thread from its replies. */
-    private static final int MAX_ARRIVALS_PER_CYCLE = 128;
+    private static final int MAX_ARRIVALS_PER_CYCLE = 2_048;
 
     private final TradingContext context;
     private final Trader[] traders;
