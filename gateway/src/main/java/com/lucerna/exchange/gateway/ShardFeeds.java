@@ -4,8 +4,8 @@ import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.FeedRelay;
 import com.lucerna.exchange.gateway.feed.FeedSource;
-import com.lucerna.exchange.gateway.feed.FeedSourceSelector;
 import com.lucerna.exchange.gateway.feed.Feeds;
+import com.lucerna.exchange.gateway.feed.OperatorSelector;
 import com.lucerna.exchange.gateway.feed.RelaySelector;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.transport.LinkKind;
@@ -27,7 +27,7 @@ final class ShardFeeds {
             ClusterLinks cluster,
             RandomGenerator random,
             Feeds.QueryListener listener) {
-        operatorFeeds = new Feeds(context, cluster, FeedSourceSelector.createForOperators(cluster), random, listener);
+        operatorFeeds = new Feeds(context, cluster, new OperatorSelector(cluster), random, listener);
         Optional<InetSocketAddress> relayAddress = relays.stream()
                 .filter(source -> source.identity().id() * Limits.MAX_SHARDS_PER_GATEWAY == context.shardId())
                 .map(FeedSource::address)
@@ -35,7 +35,7 @@ final class ShardFeeds {
         if (relays.isEmpty() || relayAddress.isPresent()) {
             relayedFeeds = null;
         } else {
-            var selector = new RelaySelector(context, relays, FeedSourceSelector.createForOperators(cluster));
+            var selector = new RelaySelector(context, relays, new OperatorSelector(cluster));
             relayedFeeds = new Feeds(context, cluster, selector, random, listener);
         }
 

@@ -75,6 +75,24 @@ class FeedTest {
     }
 
     @Test
+    void movesToLinksOpenedAheadOfAHandoff() {
+        TestClient client = subscribe(0);
+        publishThrough(1);
+        List<TestOperator> standbySources = fixture.operators.subList(3, 6).stream()
+                .filter(operator -> operator.feedPort.hasOpenLink())
+                .toList();
+        assertThat(standbySources).hasSize(1);
+        fixture.setRole(fixture.getFeedOperator(), OperatorRole.RETIRED);
+        fixture.advance(10);
+        assertThat(fixture.getFeedOperator().role).isEqualTo(OperatorRole.RETIRED);
+        fixture.electLeader(3);
+        fixture.advance(5);
+        assertThat(fixture.getFeedOperator()).isSameAs(standbySources.getFirst());
+        publishThrough(2);
+        assertThat(client.takeReceived()).containsExactly("MARKET ACTIVE 1", "event 1", "event 2");
+    }
+
+    @Test
     void disconnectsOnlyTheSlowReader() {
         TestClient slow = subscribe(0);
         TestClient fast = subscribe(0);

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterLinks {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLinks.class);
     private static final long DIRECTORY_INTERVAL_NS = MILLISECONDS.toNanos(50);
+    private static final int MIN_CLUSTER_SIZE = 3;
     private static final long LAG_SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
     /** Receives what the operators send. */
@@ -56,6 +57,7 @@ public final class ClusterLinks {
     private @Nullable OperatorLink leader;
     private int generation;
     private long term;
+    private int retiredGeneration;
     private long lastLeaderContactNs;
     private long leaderTimeMs;
     private long leaderTimeReceiveNs;
@@ -163,14 +165,37 @@ public final class ClusterLinks {
         return best;
     }
 
+    /** Returns an operator of a cluster that may take over, {@code current} if it still is one, or null. */
+    public @Nullable Operator selectStandbyOperator(@Nullable Operator current) {
+        if (current != null && isStandby(current.orderLink())) {
+            return current;
+        }
+        for (int step = 0; step < operators.size(); step++) {
+            Operator candidate = operators.get(
+                    operators.size() - 1 - (context.getSpreadIndex() % MIN_CLUSTER_SIZE + step) % operators.size());
+            if (isStandby(candidate.orderLink())) {
+                return candidate;
+            }
+        }
+        return null;
+    }
+
+    private boolean isStandby(OperatorLink link) {
+        return link.getIdentity().generation() > generation
+                && link.isOpen()
+                && link.getRole() != OperatorRole.RECOVERING;
+    }
+
     private int rankFeedOperator(OperatorLink link, long nowNs) {
         if (link.getIdentity().generation() != generation
+                || generation == retiredGeneration
                 || !link.isResponsive(nowNs)
                 || link.getVerifiedPosition() < minFeedPosition) {
             return 0;
         }
         return switch (link.getRole()) {
-            case FOLLOWER -> 2;
+            // A standby operator of the active cluster is a follower that is about to learn of the handoff.
+            case FOLLOWER, STANDBY -> 2;
             case LEADER -> 1;
             default -> 0;
         };
@@ -234,6 +259,9 @@ public final class ClusterLinks {
 
     private void onStatus(OperatorLink source) {
         int sourceGeneration = source.getIdentity().generation();
+        if (source.getRole() == OperatorRole.RETIRED) {
+            retiredGeneration = Math.max(retiredGeneration, sourceGeneration);
+        }
         boolean isLeading = source.getRole() == OperatorRole.LEADER
                 && !Watermark.isAfter(generation, term, 0, sourceGeneration, source.getTerm(), 0)
                 && witness.isTermCurrent(sourceGeneration, source.getTerm());

@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -34,6 +35,8 @@ public final class Feeds {
         void onFeedReply(long queryId, long position, DirectBuffer buffer, int offset, int length);
     }
 
+    private record SourceLinks(FeedSource source, OperatorLink live, OperatorLink bulk) {}
+
     private final OperatorLink.Context context;
     private final ClusterLinks cluster;
     private final QueryListener queryListener;
@@ -48,6 +51,8 @@ public final class Feeds {
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
     private final FeedSourceSelector selector;
     private @Nullable FeedSource source;
+    private @Nullable FeedSource selectedSource;
+    private @Nullable SourceLinks nextLinks;
     private long lastWorkingNs;
     private long nextSelectionNs;
 
@@ -105,21 +110,50 @@ public final class Feeds {
             return;
         }
         nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
-        if (isWorking(nowNs)) {
-            lastWorkingNs = nowNs;
-        }
-        FeedSource selected = selector.selectSource(nowNs - lastWorkingNs < SOURCE_TIMEOUT_NS, nowNs);
-        if (selected != null && !selected.equals(source)) {
-            source = selected;
-            lastWorkingNs = nowNs;
-
-            liveChannel.replaceLink(new OperatorLink(context, selected.address(), selected.identity(), handler));
-            bulkChannel.replaceLink(new OperatorLink(context, selected.address(), selected.identity(), handler));
-        }
+        updateSource(nowNs);
         liveChannel.pollTimers(nowNs);
         bulkChannel.pollTimers(nowNs);
         depth.sendDueQueries(nowNs);
         fills.reportProgress();
+    }
+
+    /** Leaves the present source only once the links to the next are open, so that no handshake delays an event. */
+    private void updateSource(long nowNs) {
+        if (isWorking(nowNs) && Objects.equals(selectedSource, source)) {
+            lastWorkingNs = nowNs;
+        }
+        FeedSource selected = selector.selectSource(nowNs - lastWorkingNs < SOURCE_TIMEOUT_NS, nowNs);
+        if (!Objects.equals(selected, selectedSource)) {
+            selectedSource = selected;
+            lastWorkingNs = nowNs;
+        }
+        FeedSource nextSource = Objects.equals(selected, source) ? selector.getStandbySource() : selected;
+        if (nextLinks != null && !nextLinks.source().equals(nextSource)) {
+            nextLinks.live().disconnect("it is no longer the next feed source");
+            nextLinks.bulk().disconnect("it is no longer the next feed source");
+            nextLinks = null;
+        }
+        if (nextSource == null) {
+            return;
+        }
+        if (nextLinks == null) {
+            nextLinks = new SourceLinks(nextSource, createLink(nextSource), createLink(nextSource));
+        }
+        SourceLinks links = nextLinks;
+        links.live().pollTimers(nowNs);
+        links.bulk().pollTimers(nowNs);
+        if (nextSource.equals(selected) && links.live().isOpen() && links.bulk().isOpen()) {
+            source = nextSource;
+            nextLinks = null;
+            liveChannel.replaceLink(links.live());
+            bulkChannel.replaceLink(links.bulk());
+            handler.onOpen(links.live());
+            handler.onOpen(links.bulk());
+        }
+    }
+
+    private OperatorLink createLink(FeedSource target) {
+        return new OperatorLink(context, target.address(), target.identity(), handler);
     }
 
     private static long getStreamId(int kind, int key) {
@@ -180,13 +214,20 @@ public final class Feeds {
     }
 
     private final class Handler implements OperatorLink.Handler {
-        private FeedChannel getChannel(OperatorLink link) {
-            return liveChannel.owns(link) ? liveChannel : bulkChannel;
+        /** Returns null for a link to the next source. */
+        private @Nullable FeedChannel findChannel(OperatorLink link) {
+            if (liveChannel.owns(link)) {
+                return liveChannel;
+            }
+            return bulkChannel.owns(link) ? bulkChannel : null;
         }
 
         @Override
         public void onOpen(OperatorLink link) {
-            FeedChannel channel = getChannel(link);
+            FeedChannel channel = findChannel(link);
+            if (channel == null) {
+                return;
+            }
             streams.values().forEach(stream -> stream.onChannelOpen(channel));
             if (channel.equals(liveChannel)) {
                 fills.request();
@@ -198,11 +239,14 @@ public final class Feeds {
 
         @Override
         public void onMessage(OperatorLink link, int templateId, DirectBuffer buffer, int offset) {
+            FeedChannel channel = findChannel(link);
+            if (channel == null) {
+                return;
+            }
             switch (templateId) {
                 case StreamRecordsDecoder.TEMPLATE_ID ->
-                    onRecords(link, getChannel(link), wrapDecoder(recordsDecoder, buffer, offset));
-                case StreamStartDecoder.TEMPLATE_ID ->
-                    onStart(getChannel(link), wrapDecoder(startDecoder, buffer, offset));
+                    onRecords(link, channel, wrapDecoder(recordsDecoder, buffer, offset));
+                case StreamStartDecoder.TEMPLATE_ID -> onStart(channel, wrapDecoder(startDecoder, buffer, offset));
                 case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
                 default -> {
                     // A status only shows that the link is alive.
@@ -212,7 +256,10 @@ public final class Feeds {
 
         @Override
         public void onClose(OperatorLink link) {
-            FeedChannel channel = getChannel(link);
+            FeedChannel channel = findChannel(link);
+            if (channel == null) {
+                return;
+            }
             for (SequencedStream stream : new ArrayList<>(streams.values())) {
                 stream.onChannelClose(channel);
             }
