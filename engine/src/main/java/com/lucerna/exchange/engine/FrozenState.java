@@ -13,7 +13,7 @@ public interface FrozenState extends AutoCloseable {
 
     /**
      * Encodes the next chunk, in a few milliseconds. The first chunk of a table also sorts that table, which takes
-     * about 30 ms for each million records.
+     * time in proportion to its size.
      *
      * @param target must be expandable or have {@link #MAX_CHUNK_LENGTH} bytes of space at {@code offset}
      * @return the chunk's length in bytes, or 0 after the last chunk

@@ -47,6 +47,7 @@ final class WarmUpHistory {
     private static final int FIRST_ACCOUNT_ID = 2;
     private static final int ACCOUNT_LIMIT = 66;
     private static final int RECENT_ORDER_COUNT = 16;
+    private static final int FREEZE_COUNT = 20_000;
     private static final long CASH_UNIT = 1_000_000;
 
     private final Engine engine;
@@ -100,6 +101,10 @@ final class WarmUpHistory {
             }
         }
         view.close();
+        // A freeze is too rare ever to be compiled otherwise.
+        for (int i = 0; i < FREEZE_COUNT; i++) {
+            engine.freeze().close();
+        }
     }
 
     private void setUpExchange() {

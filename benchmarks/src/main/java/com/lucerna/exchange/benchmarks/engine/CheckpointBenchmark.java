@@ -96,8 +96,10 @@ public final class CheckpointBenchmark {
             }
             long batchStartNs = System.nanoTime();
             if (index == checkpointIndex && design == Design.COPY_ON_WRITE) {
+                // Taking this branch deoptimizes the loop, which is not a cost of the freeze.
+                long freezeStartNs = System.nanoTime();
                 FrozenState state = engine.freeze();
-                freezeNs = System.nanoTime() - batchStartNs;
+                freezeNs = System.nanoTime() - freezeStartNs;
                 isEncoding = true;
                 encoder = CompletableFuture.runAsync(() -> encodeState(state));
             }

@@ -1,0 +1,82 @@
+# Engine speed
+
+## Problem
+
+The first complete engine ran the exchange-core workload at 0.64-0.70 million commands/s, against a target of 4 million.
+I had expected 2 million before any tuning. Even a rejected order cost 300 ns.
+
+## Roofline
+
+A C loop over huge pages on the same virtual machine, at about 2.8 GHz, in ns for each access:
+
+| Working set | Dependent load | Independent load | Independent store |
+| --- | --- | --- | --- |
+| 512 KiB | 8 | 1.4 | 1.2 |
+| 32 MiB | 173 | 12 | 3.3 |
+| 2 GiB | 352 | 15 | 6.5 |
+
+The shared L3 cache gives nothing: whatever has left the 1 MiB L2 costs 170 ns or more. A cancel touches about 13 lines:
+session, account, two results, id bucket, two lines of the order, position, level and four list neighbours. Taken one
+after another that is 1-2 µs; overlapped it is 90-200 ns, before any instruction runs. So 4 million/s (250 ns) is near the
+limit of this layout on this machine.
+
+## Method
+
+Other jobs kept the load average at 30-80, and the same build varied by a factor of 2 between runs. Separate processes
+could not be compared. So one process loaded each build in its own class loader, and one thread replayed the same 4
+million commands on each in turn, 100,000 at a time, comparing their outputs. Compare figures only within a row. They are
+mean ns for a command, in batches of 256; the reference mix had 4 million resting orders.
+
+| Change | exchange-core mix | Reference mix | Kept |
+| --- | --- | --- | --- |
+| Prefetch in stages across 128 commands, with loads | 2070 → 1066 | 1311 → 722 | Yes |
+| A direct-mapped page cache for each book side | 1066 → 1047 | 722 → 654 | Yes |
+| Prefetch with unused volatile loads | 1047 → 1581 | 654 → 971 | No |
+| Prefetch by storing 0 into a byte that is always 0 | 1047 → 849 | 654 → 510 | Yes |
+| Write the five frequent outputs at fixed offsets, not through SBE encoders | 621 → 573 | 476 → 434 | Yes |
+| Branch-free list unlinking | 529 → 554 | 396 → 400 | No |
+| Read inputs by address, not through SBE decoders | 554 → 519 | 400 → 380 | Yes |
+| No level prefetch for orders that cross | 677 → 696 | 326 → 328 | Yes; within noise, and simpler |
+| A window of 40 commands instead of 128 | 696 → 747 | 328 → 325 | No |
+| Level pages of 64 prices instead of 16 | 696 → 605 | 328 → 323 | Yes |
+
+Wrong guesses:
+
+- I assumed that C2 keeps an unused volatile load. The time fell back most of the way to no prefetching, so it does not.
+- I blamed branch mispredictions and decoding for the flat half of the profile. Removing them gave 0 and 5%. A line-level
+  profile put the time on the first use of lines that were already prefetched, which suggests L1 and TLB misses; the
+  machine has no hardware counters to confirm it.
+- Sparse books freed and created level pages all the time, and each time walked a cold tree. Larger pages fixed that, at
+  1 KiB for an order that is alone in its page.
+
+Huge pages and the record layout were there from the start and were not measured by themselves.
+
+## Result
+
+1.6-2.0 million commands/s on the exchange-core mix and 1.8-2.7 million on the reference mix with 16 million orders, on
+the overloaded machine. The fastest 5% of batches in the comparisons ran at 330 and 230 ns a command. The target is not
+shown. What is left, by profile: prefetch stages 35-40%, the session's result list 8%, the rest flat. Client order ids
+add about 240 ns, because a closed order is forgotten 10 s later, cold and without prefetch.
+
+Not tried: results in a contiguous ring for each session; prefetching for forgotten and mass-cancelled orders; a native
+prefetch instruction through a critical downcall.
+
+## Deoptimization
+
+C2 leaves out branches that it has never seen, so a first freeze or liquidation sends the order path back to the
+interpreter.
+
+| Option | Result |
+| --- | --- |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 780 against 487 ns a command, in two processes side by side. Rejected |
+| A synthetic history at start (`Engines.warmUpCompiler`) | Kept. `-Xlog:deoptimization` showed which branches it still missed: deleveraging and another account's order id. Both were added |
+
+The stress benchmark's longest liquidation batch was 9.6 ms before the warm-up and 1.2 ms after, but the load differed
+between those runs too.
+
+## Margin
+
+Caching exact totals by mark version would recompute a trader's 80 cold positions after every oracle tick, and the risk
+scan would read every position each second. An account instead caches bounds over an envelope of 1/64 around each mark.
+They survive ordinary ticks, a cancel need not update them, and the scan reads only the account record. An account within
+about 1.6% of its gross notional from a limit pays the exact O(positions) check. The exact cache was not built.
