@@ -23,3 +23,25 @@ signature exchange must survive any crash, outage or lost message.
   it. Deleting a damaged snapshot first would fail when two operators are damaged in different chunks.
 - **`restore` refuses a history older than the latest registered checkpoint.** A forced rollback would credit balances
   that the vault may have paid, and operators would be outvoted by the registry's certificates for the replayed epochs.
+
+## One run at full size
+The reference workload with 16,300 sessions, 16 million resting orders (2.3 GB of state), 200,000 messages/s and 30 s
+epochs; a follower lost its disk at 42 s. Other jobs kept the 32-core machine at a load average above 70, so latencies
+say nothing and the durations are upper bounds.
+
+| Figure | Value |
+| --- | --- |
+| Snapshot file | 428 MB, a fifth of the state in memory |
+| Save | 7.4 to 11.6 s; the pace allows 2 s, so the pace was not the limit |
+| Epoch end to registration | At most 12.3 s |
+| Longest matching stall | 1.09 ms |
+| `lucerna replay` of 3.6 million messages, JIT warm-up included | 768,000 messages/s; it reproduced the signed digest |
+| Wiped follower under 1 s behind | 57 s, against a bound of 30 s |
+
+**Wrong guess: a local state is always the best start.** The wiped follower started from the genesis, because the leader
+still held that log: keeping one more epoch of log for replay had removed the only reason to download. It replayed 16
+million preloaded orders and recomputed two old snapshots. Now an operator waits up to 1 s for its peers' summaries and
+downloads a later snapshot if one exists. Unit and process tests cover the change; its time at full size is not measured.
+
+A rejoin still replays the log since the last epoch end. With ten-minute epochs at peak load that is up to 120 million
+messages, which no replay rate measured here brings within 30 s.

@@ -58,8 +58,7 @@ final class ChunkFetcher {
                 continue;
             }
             SnapshotPeer peer = peers.stream()
-                    .filter(candidate -> !slot.failedPeers.contains(candidate)
-                            && candidate.getSummary().hasSnapshot(manifest.getCheckpoint()))
+                    .filter(candidate -> !slot.failedPeers.contains(candidate) && isHolder(candidate))
                     .min(Comparator.comparingLong(this::countRequests))
                     .orElse(null);
             if (peer == null || countRequests(peer) >= MAX_REQUESTS_PER_PEER) {
@@ -69,6 +68,10 @@ final class ChunkFetcher {
             slot.connectionNumber = peer.getConnectionNumber();
             peer.sendRequest(manifest.getEpoch(), index);
         }
+    }
+
+    boolean hasHolder() {
+        return peers.stream().anyMatch(this::isHolder);
     }
 
     void receiveChunk(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
@@ -98,6 +101,10 @@ final class ChunkFetcher {
         slots.remove(index);
         freeBuffers.add(slot.buffer);
         return slot.buffer;
+    }
+
+    private boolean isHolder(SnapshotPeer peer) {
+        return peer.getSummary().hasSnapshot(manifest.getCheckpoint());
     }
 
     private long countRequests(SnapshotPeer peer) {

@@ -217,7 +217,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         return 1;
     }
 
+    /** Waits for a pending update, so that a snapshot is chosen with the certificates of the latest summaries. */
     private int advanceRestore() {
+        if (isUpdateNeeded) {
+            return 0;
+        }
         int workCount = restorer.doWork();
         isUpdateNeeded |= workCount > 0 && !restorer.isRestoring();
         return workCount;

@@ -28,6 +28,7 @@ final class SnapshotPeer implements LinkListener {
     private @Nullable Link link;
     private PeerSummary summary = PeerSummary.EMPTY;
     private int connectionNumber;
+    private boolean isContacted;
     /** The time of the next connection attempt or, while there is a link, of its timeout. */
     private long deadlineNs;
 
@@ -50,6 +51,11 @@ final class SnapshotPeer implements LinkListener {
     /** Returns the latest summary, which is empty while the peer is not connected. */
     PeerSummary getSummary() {
         return summary;
+    }
+
+    /** Returns whether the first connection attempt has brought a summary or has failed. */
+    boolean isContacted() {
+        return isContacted;
     }
 
     boolean isInOwnCluster() {
@@ -128,6 +134,7 @@ final class SnapshotPeer implements LinkListener {
     }
 
     private void setSummary(PeerSummary newSummary) {
+        isContacted = true;
         if (!newSummary.equals(summary)) {
             summary = newSummary;
             listener.onSummaryChange();

@@ -23,16 +23,16 @@ final class SnapshotRestorer {
     private static final long MANIFEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
     /** Longer than a link's timeout, after which its requests move to other peers. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
-    /** The time that this cluster's peers get to offer a snapshot before the source cluster's offers count. */
-    private static final long SOURCE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The longest wait, after a start, for the first summary of each of this cluster's peers. */
+    private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final SnapshotContext context;
     private final SnapshotStore store;
     private final BlockIo io;
     private final List<SnapshotPeer> peers;
     private final RegistryPublisher publisher;
-    /** The local snapshots that are damaged and that no peer has repaired during the present request. */
-    private final Set<Long> damagedEpochs = new TreeSet<>();
+    /** The epochs whose loading has stalled during the present request; they are retried if nothing else is left. */
+    private final Set<Long> failedEpochs = new TreeSet<>();
 
     private @Nullable Restore restore;
     private @Nullable SnapshotHeader requestedHeader;
@@ -72,7 +72,7 @@ final class SnapshotRestorer {
 
     void abandonRestore() {
         closeLoader();
-        damagedEpochs.clear();
+        failedEpochs.clear();
         if (restore != null) {
             restore.result().cancel(false);
             restore = null;
@@ -121,27 +121,32 @@ final class SnapshotRestorer {
             return 1;
         }
         long nowNs = context.clock().nanoTime();
-        if (nowNs < deadlineNs) {
+        if (nowNs < deadlineNs || (nowNs - current.startNs() < CONTACT_TIMEOUT_NS && isAnyPeerUncontacted())) {
             return 0;
         }
         deadlineNs = nowNs + SELECTION_INTERVAL_NS;
         RestoreRequest request = current.request();
-        for (SnapshotManifest manifest : store.getManifests()) {
-            if (isAcceptable(manifest.header(), request) && !damagedEpochs.contains(manifest.getEpoch())) {
-                startLoader(manifest, false);
-                return 1;
-            }
-        }
-        if (context.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0) {
+        Optional<SnapshotManifest> local = store.getManifests().stream()
+                .filter(manifest -> isAcceptable(manifest.header(), request))
+                .findFirst();
+        // Downloading a later snapshot is quicker than replaying the epochs before it.
+        long localEpoch = local.map(SnapshotManifest::getEpoch).orElse(0L);
+        Optional<SnapshotHeader> offer = findOffer(request, true).filter(header -> header.getEpoch() > localEpoch);
+        if (offer.isPresent()) {
+            requestManifest(offer.get());
+        } else if (local.isPresent()) {
+            startLoader(local.get(), false);
+        } else if (context.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0) {
             finishRestore(current, Optional.empty());
-            return 1;
+        } else {
+            findOffer(request, false).ifPresentOrElse(this::requestManifest, failedEpochs::clear);
+            return 0;
         }
-        Optional<SnapshotHeader> offer = findOffer(request, true);
-        if (offer.isEmpty() && nowNs - current.startNs() >= SOURCE_DELAY_NS) {
-            offer = findOffer(request, false);
-        }
-        offer.ifPresentOrElse(this::requestManifest, damagedEpochs::clear);
-        return 0;
+        return 1;
+    }
+
+    private boolean isAnyPeerUncontacted() {
+        return peers.stream().anyMatch(peer -> peer.isInOwnCluster() && !peer.isContacted());
     }
 
     /** Returns the newest acceptable snapshot of a peer. One of the source cluster must also be registered. */
@@ -156,7 +161,8 @@ final class SnapshotRestorer {
     }
 
     private boolean isAcceptable(SnapshotHeader header, RestoreRequest request) {
-        return store.isCertified(header.checkpoint())
+        return !failedEpochs.contains(header.getEpoch())
+                && store.isCertified(header.checkpoint())
                 && context.getLogIndex(header.address()) >= request.minIndex()
                 && header.checkpoint().inputPosition() >= request.minPosition();
     }
@@ -191,12 +197,12 @@ final class SnapshotRestorer {
             deadlineNs = context.clock().nanoTime() + STALL_TIMEOUT_NS;
             return 1;
         }
-        if (context.clock().nanoTime() >= deadlineNs) {
+        if (context.clock().nanoTime() >= deadlineNs
+                || (activeLoader.isDownload() && !activeLoader.getFetcher().hasHolder())) {
             LOGGER.warn(
                     "no peer supplies the next chunk of epoch={}; choosing a snapshot again", activeLoader.getEpoch());
-            if (!activeLoader.isDownload()) {
-                damagedEpochs.add(activeLoader.getEpoch());
-            }
+            failedEpochs.add(activeLoader.getEpoch());
+            deadlineNs = context.clock().nanoTime();
             closeLoader();
         }
         return 0;

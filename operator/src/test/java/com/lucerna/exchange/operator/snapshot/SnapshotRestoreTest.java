@@ -65,6 +65,32 @@ class SnapshotRestoreTest {
         assertRestores(node, ANY_SNAPSHOT, 2, 500);
     }
 
+    @ParameterizedTest(name = "isWiped={0}")
+    @ValueSource(booleans = {true, false})
+    void prefersALaterSnapshotOfAPeerToReplay(boolean isWiped) {
+        cluster.completeEpoch(1);
+        node.killAgent();
+        cluster.completeEpoch(2);
+        node.volume = isWiped ? new MemoryVolume(1L << 30) : node.volume;
+        node.startAgent();
+        assertRestores(node, ANY_SNAPSHOT, 2, 500);
+    }
+
+    @Test
+    void fallsBackToItsOwnSnapshotAsSoonAsThePeersAreGone() {
+        cluster.completeEpoch(1);
+        node.killAgent();
+        cluster.completeEpoch(2);
+        node.startAgent();
+        var restore = node.agent.restoreSnapshot(ANY_SNAPSHOT);
+        runUntilLoaded(5);
+        nodes.get(1).killAgent();
+        nodes.get(2).killAgent();
+        cluster.runFor(500);
+        assertThat(restore.getNow(Optional.empty()).orElseThrow().cluster().getEndedEpoch())
+                .isEqualTo(1);
+    }
+
     @Test
     void combinesPeersThatEachHaveADamagedChunk() {
         cluster.completeEpoch(1);
