@@ -135,7 +135,10 @@ final class OperatorReporter {
                 consensus.coordinator.getLastAbortReason(),
                 isImporting && consensus.importer != null ? consensus.importer.getLagMs() : -1,
                 consensus.importer != null && consensus.importer.hasReproducedDigest(),
-                replica.isRetired() && registeredEpoch >= (isSuccessorActive ? handoffEpoch - 1 : handoffEpoch));
+                consensus.coordinator.isSuccessorConfirmed(spec.getGeneration())
+                        || (state.getGeneration() > spec.getGeneration()
+                                && isSuccessorActive
+                                && registeredEpoch >= handoffEpoch - 1));
     }
 
     private List<String> listAlarms() {

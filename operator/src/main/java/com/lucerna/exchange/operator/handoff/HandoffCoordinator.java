@@ -66,6 +66,7 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
     public boolean advanceHandoff(long nowNs) {
+        replica.observeActiveGeneration(Math.max(candidates.getActiveSuccessor(), registry.getConfirmedGeneration()));
         if (!appender.isActiveLeader()) {
             return false;
         }
@@ -169,6 +170,11 @@ public final class HandoffCoordinator implements EpochEnder {
         long announcementId = appender.getProjectedState().getPlan().announcementId();
         buffer.putLong(LogEntry.HEADER_BYTES, announcementId, ByteOrder.LITTLE_ENDIAN);
         return appender.appendEntry(kind, timeMs, buffer, 0, ID_ENTRY_BYTES);
+    }
+
+    /** Returns whether the registry holds a checkpoint of a generation after {@code generation}. */
+    public boolean isSuccessorConfirmed(int generation) {
+        return registry.getConfirmedGeneration() > generation;
     }
 
     /** Returns the time from SEAL to COMMIT, if this operator logged them; otherwise 0. */

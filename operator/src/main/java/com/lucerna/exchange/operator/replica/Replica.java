@@ -56,6 +56,7 @@ public final class Replica {
     private long submittedIndex;
     private long hashedIndex;
     private long verifiedIndex;
+    private int observedGeneration;
     private long verifiedTerm;
     private long verifiedPosition;
     private long verifiedTimeMs;
@@ -300,7 +301,15 @@ public final class Replica {
 
     /** Returns whether a later cluster has taken over. */
     public boolean isRetired() {
-        return committedState.getGeneration() > generation;
+        return Math.max(committedState.getGeneration(), observedGeneration) > generation;
+    }
+
+    /**
+     * Records that a cluster is known to have become active, from its own report or from the registry. This log may
+     * never say so: the gateways stop witnessing it at the handoff, so a rolled-back disk can lose COMMIT unnoticed.
+     */
+    public void observeActiveGeneration(int activeGeneration) {
+        observedGeneration = Math.max(observedGeneration, activeGeneration);
     }
 
     /** Returns the epoch of the snapshot that the state was loaded from. */

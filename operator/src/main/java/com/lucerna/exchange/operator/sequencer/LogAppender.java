@@ -81,7 +81,10 @@ public final class LogAppender {
 
     /** Returns whether it {@link #isReady()} and its cluster is the active one, now and at the end of the log. */
     public boolean isActiveLeader() {
-        return isReady() && replica.isActivated() && projectedState.getGeneration() == generation;
+        return isReady()
+                && replica.isActivated()
+                && !replica.isRetired()
+                && projectedState.getGeneration() == generation;
     }
 
     /** Returns the state after the last appended entry. It is valid while {@link #isReady()}; do not change it. */

@@ -21,4 +21,7 @@ public interface RegistryFeed {
     /** Returns the announcement that was pending at the last successful poll. */
     @Nullable
     HandoffPlan getPendingAnnouncement();
+
+    /** Returns the latest generation with a registered checkpoint, or 0 before the first successful poll. */
+    int getConfirmedGeneration();
 }

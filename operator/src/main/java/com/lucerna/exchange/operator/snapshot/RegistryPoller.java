@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Registry;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     private volatile long depositCursor = -1;
     private volatile List<RegistryFeed.Deposit> deposits = List.of();
     private volatile @Nullable HandoffPlan pendingAnnouncement;
+    private volatile int confirmedGeneration;
     private long nextDepositPollNs;
     private long nextAnnouncementPollNs;
     /** After a full page, the cursor at which the next page is fetched without waiting for the interval. */
@@ -57,6 +59,11 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     @Override
     public @Nullable HandoffPlan getPendingAnnouncement() {
         return pendingAnnouncement;
+    }
+
+    @Override
+    public int getConfirmedGeneration() {
+        return confirmedGeneration;
     }
 
     @Override
@@ -102,8 +109,9 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     }
 
     private void pollAnnouncement() {
-        pendingAnnouncement = registry.getClusters()
-                .findPending()
+        ClusterHistory clusters = registry.getClusters();
+        confirmedGeneration = clusters.getConfirmedCluster().generation();
+        pendingAnnouncement = clusters.findPending()
                 .map(record -> createPlan(record.announcement()))
                 .orElse(null);
         nextAnnouncementPollNs = clock.nanoTime() + ANNOUNCEMENT_INTERVAL_NS;
