@@ -38,4 +38,5 @@ timeout abandoned queued handshakes and retried them, up to 48,000 times.
 ## Feeds at a handoff
 The first version closed its feed links and then opened new ones, and could move to another operator of the retiring
 cluster first. One loaded run showed a feed p99 of 1,048 ms. Links to the new cluster are now opened ahead of time, and
-a source is left only once the next is connected. That run was not repeated.
+a source is left only once the next is connected. At 10,000 messages/s the feed p99 of the handoff phase
+was 66 ms before; at 4,000/s it was 8 ms after (one loaded run each). The 1,048 ms run, at 200,000/s, was not repeated.
