@@ -17,6 +17,7 @@
       <validValue name="ACCEPTED">0</validValue>
       <validValue name="MISMATCH">1</validValue>
       <validValue name="LOG_FULL">2</validValue>
+      <validValue name="PRUNED" description="The follower can compare only from resumeIndex, its base index">3</validValue>
     </enum>
     <enum name="RecoveryStatus" encodingType="uint8">
       <validValue name="ANSWERED">0</validValue>

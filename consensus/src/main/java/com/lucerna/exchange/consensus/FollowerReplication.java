@@ -50,22 +50,12 @@ final class FollowerReplication {
         }
         long previousIndex = request.previousIndex();
         if (!containsEntry(previousIndex, request.previousTerm())) {
-            if (request.isAtBase() == Flag.YES) {
-                requireSnapshot(previousIndex);
-            }
-            long hintIndex = state.findLastIndexAtOrBelowTerm(previousIndex - 1, request.previousTerm());
-            outbox.sendAppendReply(
-                    state.getLeaderId(),
-                    request.streamId(),
-                    AppendStatus.MISMATCH,
-                    0,
-                    hintIndex,
-                    log.getTerm(hintIndex));
+            rejectRequest(request);
             return;
         }
         requiredSnapshotIndex = 0;
         streamId = request.streamId();
-        matchIndex = Math.max(matchIndex, Math.max(previousIndex, log.getBaseIndex()));
+        matchIndex = Math.max(matchIndex, previousIndex);
         boolean isStored = storeEntries(previousIndex, request.entryTerm(), buffer, entryOffset, endOffset);
         leaderDurableIndex = Math.max(leaderDurableIndex, request.durableIndex());
         state.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));
@@ -75,17 +65,30 @@ final class FollowerReplication {
         }
     }
 
+    private void rejectRequest(AppendRequestDecoder request) {
+        long previousIndex = request.previousIndex();
+        long baseIndex = log.getBaseIndex();
+        if (previousIndex == baseIndex) {
+            // A rollback elsewhere lost the entry at which this log starts, so only a later snapshot can continue it.
+            requireSnapshot(baseIndex + 1);
+        } else if (previousIndex > baseIndex && request.isAtBase() == Flag.YES) {
+            requireSnapshot(previousIndex);
+        }
+        AppendStatus status = previousIndex <= baseIndex ? AppendStatus.PRUNED : AppendStatus.MISMATCH;
+        long hintIndex = state.findLastIndexAtOrBelowTerm(previousIndex - 1, request.previousTerm());
+        outbox.sendAppendReply(state.getLeaderId(), request.streamId(), status, 0, hintIndex, log.getTerm(hintIndex));
+    }
+
     /** The leader cannot send the entry that would replace a conflicting one at {@code index}, so it is removed here. */
     private void requireSnapshot(long index) {
         requiredSnapshotIndex = index;
-        if (index > log.getBaseIndex() && index <= log.getLastIndex()) {
+        if (index <= log.getLastIndex()) {
             state.truncateLog(index);
         }
     }
 
-    /** Pruned entries are committed, so they match the log of every later leader. */
     private boolean containsEntry(long index, long entryTerm) {
-        return index < log.getBaseIndex() || (index <= log.getLastIndex() && log.getTerm(index) == entryTerm);
+        return index >= log.getBaseIndex() && index <= log.getLastIndex() && log.getTerm(index) == entryTerm;
     }
 
     private boolean storeEntries(long previousIndex, long entryTerm, DirectBuffer buffer, int offset, int endOffset) {
@@ -150,7 +153,7 @@ final class FollowerReplication {
     }
 
     void onSnapshotInstalled(long index, long snapshotTerm) {
-        if (!containsEntry(index, snapshotTerm)) {
+        if (index >= log.getBaseIndex() && !containsEntry(index, snapshotTerm)) {
             state.resetLog(index, snapshotTerm);
             matchIndex = 0;
         }

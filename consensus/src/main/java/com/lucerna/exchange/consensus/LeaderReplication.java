@@ -174,14 +174,16 @@ final class LeaderReplication {
         follower.isVoter |= reply.isRecovered() == Flag.YES;
         follower.lastReplyNs = state.getNowNs();
         if (reply.status() == AppendStatus.MISMATCH) {
-            onMismatch(follower, reply.resumeIndex(), reply.resumeTerm());
+            probeAfter(follower, state.findLastIndexAtOrBelowTerm(reply.resumeIndex(), reply.resumeTerm()));
+        } else if (reply.status() == AppendStatus.PRUNED) {
+            probeAfter(follower, Math.clamp(reply.resumeIndex(), log.getBaseIndex(), log.getLastIndex()));
         } else {
             onMatch(follower, reply);
         }
     }
 
-    private void onMismatch(FollowerProgress follower, long hintIndex, long hintTerm) {
-        long nextIndex = state.findLastIndexAtOrBelowTerm(hintIndex, hintTerm) + 1;
+    private void probeAfter(FollowerProgress follower, long index) {
+        long nextIndex = index + 1;
         // A follower that needs a snapshot gives the same answer again; it is asked at the heartbeat interval.
         if (!follower.isProbing || nextIndex != follower.nextIndex) {
             follower.startProbing(nextIndex);

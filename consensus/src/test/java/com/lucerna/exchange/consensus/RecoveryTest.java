@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     private final TestCluster cluster = TestCluster.createRunning(3, 1);
@@ -153,13 +153,14 @@ class RecoveryTest {
         assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isBetween(1000L, 2200L);
     }
 
-    @ParameterizedTest(name = "isPruned={0}")
-    @ValueSource(booleans = {false, true})
-    void revokesCommitThatRollbackLostBeforeRelease(boolean isPruned) {
+    @ParameterizedTest(name = "isLeaderPruned={0} isFollowerPruned={1}")
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void revokesCommitThatRollbackLostBeforeRelease(boolean isLeaderPruned, boolean isFollowerPruned) {
         cluster.hasRolledBackDisk = true;
         MemoryLog oldDisk = cluster.nodes[leaderId].log.copyDurableState();
         cluster.isolate(laggingId);
         cluster.isBlocked[followerId][leaderId] = true;
+        cluster.propose(leaderId);
         long index = cluster.propose(leaderId);
         cluster.run(5);
         assertThat(cluster.getRaft(followerId).getCommitIndex()).isEqualTo(index);
@@ -168,7 +169,10 @@ class RecoveryTest {
         cluster.isolate(followerId);
         cluster.restart(leaderId, oldDisk);
         cluster.commitEntries(3);
-        if (isPruned) {
+        if (isFollowerPruned) {
+            cluster.nodes[followerId].log.prunePrefix(index - 1);
+        }
+        if (isLeaderPruned) {
             cluster.nodes[cluster.findLeader()].log.prunePrefix(index);
         }
         cluster.heal();

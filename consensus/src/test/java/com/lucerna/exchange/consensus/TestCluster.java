@@ -258,7 +258,7 @@ final class TestCluster {
             node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, releasedEntries.size());
         }
         long snapshotIndex = node.raft.getRequiredSnapshotIndex();
-        if (snapshotIndex > 0) {
+        if (snapshotIndex > 0 && snapshotIndex <= releasedEntries.size()) {
             node.raft.onSnapshotInstalled(
                     snapshotIndex, releasedEntries.get((int) snapshotIndex - 1).term());
         }
