@@ -57,6 +57,10 @@ final class SequencedStream {
         Upstream source = live;
 
         long nextSequence;
+
+        /** The highest known {@code nextSequence}. After a gap, an operator that lags may start below it. */
+        long minSequence;
+
         boolean isAnnounced;
 
         /** Whether it needs a replay that has not been requested yet. */
@@ -68,6 +72,7 @@ final class SequencedStream {
         }
 
         void announce(SubscriptionStatus status, long sequence) {
+            minSequence = Math.max(minSequence, nextSequence);
             nextSequence = sequence;
             isAnnounced = true;
             sink.sendSubscriptionReply(FeedKind.get(kind.value()), key, status, sequence);
@@ -212,6 +217,9 @@ final class SequencedStream {
         }
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
+            if (sequence < subscriber.minSequence) {
+                continue;
+            }
             if (subscriber.nextSequence < sequence && isInOrder && subscriber.source.equals(upstream)) {
                 if (subscriber.nextSequence != UNKNOWN) {
                     subscriber.announce(SubscriptionStatus.GAP, sequence);
