@@ -22,6 +22,7 @@ final class Subscriptions {
         /** 0 until an event or the gateway names it. */
         long nextSequence;
 
+        long lastSequence;
         boolean hasStarted;
         /** Events before the reply belong to a subscription that this one replaced. */
         boolean isAwaitingReply = true;
@@ -127,7 +128,11 @@ final class Subscriptions {
             subscription.nextSequence = sequence + 1;
             if (expectedSequence != 0 && sequence != expectedSequence) {
                 listener.onStreamGap(subscription.feed, subscription.marketId, false);
+            } else if (sequence <= subscription.lastSequence) {
+                // A stream that is resumed without a sequence number may come from an operator that lags.
+                return;
             }
+            subscription.lastSequence = sequence;
         }
         listener.onEvent(subscription.feed, templateId, buffer, offset, length);
     }
