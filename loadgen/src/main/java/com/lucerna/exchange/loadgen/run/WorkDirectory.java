@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 
@@ -60,7 +61,8 @@ public final class WorkDirectory implements AutoCloseable {
         try {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         } catch (IllegalStateException _) {
-            // The JVM is already shutting down.
+            // The JVM is shutting down. Returning would report the end of the processes as their failure.
+            new CompletableFuture<Void>().join();
         }
     }
 
