@@ -208,6 +208,11 @@ test("keeps watching the book, trades and orders through a leader kill and an up
       failures.filter((error) => !(error instanceof ccxt.NetworkError) || error instanceof ccxt.ChecksumError),
       [],
     );
+    assert.equal(
+      (await maker.fetchMyTrades(SYMBOL, Date.now() - 3_600_000, 1))[0].amount,
+      5,
+      "the first fill outlasts the restarts",
+    );
     assert.equal((await taker.fetchPositions([SYMBOL]))[0].contracts, (5_000 + askIds.length) / 1_000);
   } finally {
     isWatching = false;

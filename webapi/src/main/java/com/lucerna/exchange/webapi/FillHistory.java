@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The most recent fills of all accounts: a ring of encoded events, each linked to its account's previous one. */
 final class FillHistory {
-    private static final int EVENT_BYTES = Messages.HEADER_BYTES + FillEventDecoder.BLOCK_LENGTH;
+    static final int EVENT_BYTES = Messages.HEADER_BYTES + FillEventDecoder.BLOCK_LENGTH;
     private static final int RECORD_BYTES = Long.BYTES + EVENT_BYTES;
     private static final long NO_FILL = -1;
 
@@ -27,7 +27,7 @@ final class FillHistory {
     private final int capacity;
     private long fillCount;
     private long firstFillIndex;
-    private long completePosition = -1;
+    private long completePosition;
 
     FillHistory(int capacity) {
         this.capacity = capacity;
@@ -89,6 +89,19 @@ final class FillHistory {
                 .limit(limit)
                 .map(index -> Fill.decode(wrapFill(index)))
                 .toList();
+    }
+
+    long getCompletePosition() {
+        return completePosition;
+    }
+
+    int getSize() {
+        return (int) (fillCount - firstFillIndex);
+    }
+
+    /** Copies the encoded event of the stored fill with this index, 0 being the oldest. */
+    void copyEvent(int index, byte[] destination) {
+        records.getBytes(getOffset(firstFillIndex + index) + Long.BYTES, destination);
     }
 
     private boolean isStored(long fillIndex) {

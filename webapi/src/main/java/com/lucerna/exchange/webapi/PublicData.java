@@ -42,7 +42,7 @@ final class PublicData implements SessionListener {
         this.fills = fills;
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
-        session.getSession().subscribe(FeedKind.FILLS, 0, 0);
+        session.getSession().subscribe(FeedKind.FILLS, 0, fills.getCompletePosition() + 1);
     }
 
     AsyncSession getSession() {

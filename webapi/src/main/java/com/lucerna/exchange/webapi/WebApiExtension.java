@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,7 @@ public final class WebApiExtension implements GatewayExtension {
     /** Each gateway has a slot of its own from here on, so that one key can use several gateways at once. */
     private static final int FIRST_SLOT = 256;
 
-    private static final long MAINTENANCE_PERIOD_MS = 10_000;
+    private static final long MAINTENANCE_PERIOD_MS = 5_000;
 
     private final ArrayDeque<Runnable> stopActions = new ArrayDeque<>();
 
@@ -40,9 +41,14 @@ public final class WebApiExtension implements GatewayExtension {
         if (!settings.enabled()) {
             return;
         }
+        Path fillsFile = deployment
+                .getDataDirectory(Deployment.getGatewayName(gatewayIndex))
+                .resolve("fill-history");
+        FillHistory fills = FillHistoryFile.load(fillsFile, settings.fillHistorySize());
+        stopActions.push(() -> FillHistoryFile.save(fills, fillsFile));
         var thread = new SessionThread(deployment.getAuthorityCertificateFile());
         stopActions.push(thread::close);
-        var fills = new FillHistory(settings.fillHistorySize());
+        var exchangeMetrics = new ExchangeMetrics(metrics);
         var executor = new ApiExecutor(
                 thread,
                 ExchangeClient.awaitResult(thread.submitTask(group -> CompletableFuture.completedFuture(
@@ -58,7 +64,7 @@ public final class WebApiExtension implements GatewayExtension {
                 MAINTENANCE_PERIOD_MS,
                 () -> executor.submit(api -> {
                     api.getAccounts().closeIdleAccounts();
-                    return api.getPublicData().getCatalog().readMarkets();
+                    return exchangeMetrics.refresh(api.getPublicData());
                 }));
     }
 

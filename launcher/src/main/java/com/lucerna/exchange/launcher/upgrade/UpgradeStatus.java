@@ -78,7 +78,7 @@ public record UpgradeStatus(
                 liveRate,
                 estimateCatchUpS(lagMs, replayRate, liveRate),
                 phase == HandoffPhase.ABORTED && divergence.isEmpty()
-                        ? handoff.orElseThrow().abortReason()
+                        ? "the handoff was ABORTED: " + handoff.orElseThrow().abortReason()
                         : divergence);
     }
 

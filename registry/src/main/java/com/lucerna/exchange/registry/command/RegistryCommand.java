@@ -122,6 +122,10 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                 "registry_last_deposit_number",
                 "The last deposit's number",
                 () -> registry.getStatus().lastDepositNumber());
+        metrics.registerGauge(
+                "registry_paid_units",
+                "All withdrawals paid",
+                () -> registry.getStatus().paidTotal());
         return metrics;
     }
 }

@@ -1,0 +1,58 @@
+package com.lucerna.exchange.webapi;
+
+import com.lucerna.exchange.client.ExchangeStatistics;
+import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.telemetry.Gauge;
+import com.lucerna.exchange.telemetry.Metrics;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Publishes the exchange's business totals, which the gateway reads as a client. */
+final class ExchangeMetrics {
+    private final Gauge insuranceCash;
+    private final Gauge withdrawnTotal;
+    private final Gauge liquidationCount;
+    private final Gauge deleverageCount;
+    private final Gauge epochLengthMs;
+    private final Gauge oldestIndexAgeMs;
+    private final Gauge staleMarketCount;
+
+    ExchangeMetrics(Metrics metrics) {
+        insuranceCash = metrics.createGauge("exchange_insurance_fund_units", "The insurance fund's cash");
+        withdrawnTotal = metrics.createGauge("exchange_withdrawn_units", "All withdrawals debited, paid or not");
+        liquidationCount = metrics.createGauge("exchange_liquidations", "Accounts liquidated since the genesis");
+        deleverageCount = metrics.createGauge("exchange_deleverages", "Deleveraging trades since the genesis");
+        epochLengthMs = metrics.createGauge("exchange_epoch_length_ms", "The time between checkpoints");
+        oldestIndexAgeMs = metrics.createGauge("exchange_oldest_index_age_ms", "The oldest index of an open market");
+        staleMarketCount = metrics.createGauge("exchange_stale_markets", "Open markets whose index has timed out");
+    }
+
+    /** Reads the totals, and refreshes the market catalog. */
+    CompletableFuture<Void> refresh(PublicData data) {
+        return data.getSession()
+                .readStatistics()
+                .thenAcceptBoth(data.getCatalog().readMarkets(), this::publish);
+    }
+
+    private void publish(ExchangeStatistics totals, List<Market> markets) {
+        insuranceCash.setValue(totals.insuranceCash());
+        withdrawnTotal.setValue(totals.withdrawnTotal());
+        liquidationCount.setValue(totals.liquidationCount());
+        deleverageCount.setValue(totals.deleverageCount());
+        epochLengthMs.setValue(totals.epochLengthMs());
+        List<MarketState> priced = markets.stream()
+                .map(Market::state)
+                .filter(market -> market.mode() == MarketMode.OPEN && market.indexPriceTicks() > 0)
+                .toList();
+        oldestIndexAgeMs.setValue(priced.stream()
+                .mapToLong(market -> totals.timeMs() - market.indexTimeMs())
+                .max()
+                .orElse(0));
+        staleMarketCount.setValue(priced.stream()
+                .filter(market -> market.parameters().indexTimeoutMs() > 0
+                        && totals.timeMs() - market.indexTimeMs()
+                                > market.parameters().indexTimeoutMs())
+                .count());
+    }
+}
