@@ -134,7 +134,11 @@ public final class DeploymentBuilder {
                     deployment.getSigningKeyFile(name), keys.get(id).getSeed());
             writeCertificate(
                     deployment, authority, name, new PeerIdentity(Role.OPERATOR, cluster.generation(), id), List.of());
-            SegmentedLog.format(new DirectVolume(deployment.getDataDirectory(name)), logSettings);
+            // The directory of an operator on another host is copied there, so it stays small.
+            boolean isLocal = cluster.operators().get(id).host().equals(DeploymentPlan.LOOPBACK);
+            SegmentedLog.format(
+                    new DirectVolume(deployment.getDataDirectory(name)),
+                    isLocal ? logSettings : logSettings.removePreallocation());
         }
         deployment.saveCluster(cluster);
     }

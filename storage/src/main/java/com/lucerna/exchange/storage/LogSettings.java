@@ -50,6 +50,11 @@ public record LogSettings(
                 maxPayloadBytes);
     }
 
+    /** Returns these settings without preallocation, which a running operator does by itself. */
+    public LogSettings removePreallocation() {
+        return new LogSettings(segmentBytes, maxBytes, 0, cacheBytes, maxPayloadBytes);
+    }
+
     /** Returns the span of one point of the sparse index, which is the unit in which old entries are read. */
     int getChunkBytes() {
         return Math.min(512 << 10, segmentBytes / 4);

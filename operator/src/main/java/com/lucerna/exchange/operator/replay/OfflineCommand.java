@@ -51,9 +51,7 @@ abstract class OfflineCommand implements Subcommand, Callable<Integer> {
 
     /** Returns the deployment's log settings without preallocation, which a running operator does by itself. */
     static LogSettings loadLogSettings(Deployment deployment) {
-        LogSettings settings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
-        return new LogSettings(
-                settings.segmentBytes(), settings.maxBytes(), 0, settings.cacheBytes(), settings.maxPayloadBytes());
+        return deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT).removePreallocation();
     }
 
     static void reportDamage(RecordedHistory history, PrintWriter out) {
