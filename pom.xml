@@ -8,6 +8,7 @@
   <description>A replicated perpetual-futures exchange</description>
 
   <modules>
+    <module>fuzzing</module>
     <module>protocol</module>
     <module>config</module>
     <module>telemetry</module>
@@ -54,6 +55,7 @@
       <dependency><groupId>org.xerial</groupId><artifactId>sqlite-jdbc</artifactId><version>3.54.1.0</version></dependency>
       <dependency><groupId>software.amazon.cryptools</groupId><artifactId>AmazonCorrettoCryptoProvider</artifactId><version>2.5.0</version><classifier>linux-x86_64</classifier></dependency>
       <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId><version>1.5.1</version><scope>test</scope></dependency>
+      <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-fuzzing</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId><version>1.9.3</version><scope>test</scope></dependency>
     </dependencies>
   </dependencyManagement>

@@ -7,5 +7,6 @@
   <properties><sbe.schemas>raft.xml</sbe.schemas></properties>
   <dependencies>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-fuzzing</artifactId></dependency>
   </dependencies>
 </project>

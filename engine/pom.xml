@@ -7,5 +7,6 @@
   <dependencies>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-protocol</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-fuzzing</artifactId></dependency>
   </dependencies>
 </project>

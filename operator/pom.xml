@@ -15,5 +15,6 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-transport</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-registry</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-fuzzing</artifactId></dependency>
   </dependencies>
 </project>

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.feed;
 
 import com.lucerna.exchange.operator.link.FrameWriter;
-import com.lucerna.exchange.operator.link.MalformedFrameException;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;

@@ -1,12 +1,12 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftLog;
-import com.lucerna.exchange.operator.link.Frame;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.CandidateReportDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator.handoff;
 
-import com.lucerna.exchange.operator.link.MalformedFrameException;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableRingBuffer;

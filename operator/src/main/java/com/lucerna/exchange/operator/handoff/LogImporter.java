@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.ClusterConfig;
-import com.lucerna.exchange.operator.link.Frame;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -10,6 +9,7 @@ import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.link;
 
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkListener;
 import org.agrona.DirectBuffer;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.link;
 
+import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.Network;

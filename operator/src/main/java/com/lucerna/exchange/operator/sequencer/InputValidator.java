@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.sequencer;
 
-import com.lucerna.exchange.operator.link.Frame;
-import com.lucerna.exchange.operator.link.MalformedFrameException;
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;

@@ -1,13 +1,13 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.operator.link.Frame;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
-import com.lucerna.exchange.operator.link.MalformedFrameException;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;

@@ -2,13 +2,13 @@ package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.execution.Pipeline;
-import com.lucerna.exchange.operator.link.Frame;
 import com.lucerna.exchange.operator.replica.EngineOutlook;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;

@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.sequencer;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lucerna.exchange.operator.link.MalformedFrameException;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.operator.link;
+package com.lucerna.exchange.protocol;
 
 /** Reports a frame that is malformed, or that its sender may not send. It costs that link and nothing else. */
 public final class MalformedFrameException extends RuntimeException {

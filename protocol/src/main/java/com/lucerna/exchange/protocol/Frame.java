@@ -1,6 +1,5 @@
-package com.lucerna.exchange.operator.link;
+package com.lucerna.exchange.protocol;
 
-import com.lucerna.exchange.protocol.Messages;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
