@@ -20,6 +20,8 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- These tests start clusters: one test JVM for every 8 cores, and at least one. -->
+      <plugin><artifactId>maven-surefire-plugin</artifactId><configuration><forkCount>0.125C</forkCount></configuration></plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>

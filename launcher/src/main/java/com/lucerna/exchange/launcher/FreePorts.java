@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Finds unused loopback ports below the kernel's ephemeral range, where no outgoing connection can take them. */
@@ -13,16 +15,28 @@ final class FreePorts {
     private static final int RANGE_LENGTH = 128;
     private static final int RANGE_COUNT = 127;
 
+    /** A socket on the last port of each range handed out, which tells other processes that the range is taken. */
+    private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();
+
     private FreePorts() {}
 
     /** Returns the first port of a free range that holds the servers of a deployment and of several upgrades. */
-    static int findRange() {
+    static synchronized int findRange() {
         return new SecureRandom()
                 .ints(RANGE_COUNT, 0, RANGE_COUNT)
                 .map(index -> FIRST_PORT + index * RANGE_LENGTH)
                 .filter(first -> IntStream.range(first, first + RANGE_LENGTH).allMatch(FreePorts::isFree))
+                .filter(first -> reservePort(first + RANGE_LENGTH - 1))
                 .findFirst()
                 .orElseThrow(() -> new UserInputException("no " + RANGE_LENGTH + " consecutive ports are free"));
+    }
+
+    private static boolean reservePort(int port) {
+        try {
+            return RESERVATIONS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+        } catch (IOException exception) {
+            return false;
+        }
     }
 
     private static boolean isFree(int port) {
