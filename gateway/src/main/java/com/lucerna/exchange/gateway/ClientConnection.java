@@ -37,7 +37,7 @@ final class ClientConnection implements FeedSink {
     int validatedLeaderChangeCount;
 
     // ClientOutput
-    long lastSendNs;
+    long lastHeartbeatNs;
     boolean isInAnswerQueue;
     final FlushQueue.Entry promptEntry = new FlushQueue.Entry(this);
     final FlushQueue.Entry lazyEntry = new FlushQueue.Entry(this);
@@ -83,7 +83,7 @@ final class ClientConnection implements FeedSink {
         this.output = output;
         openTimeNs = nowNs;
         lastReceiveNs = nowNs;
-        lastSendNs = nowNs;
+        lastHeartbeatNs = nowNs;
     }
 
     boolean isLoggedIn() {

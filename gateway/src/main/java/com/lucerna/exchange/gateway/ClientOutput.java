@@ -149,7 +149,6 @@ final class ClientOutput {
         }
         client.promptEntry.markFlushed();
         client.lazyEntry.markFlushed();
-        client.lastSendNs = clock.nanoTime();
         client.link.flush();
         metrics.clientFlushes.increment();
         afterFlush.accept(client);

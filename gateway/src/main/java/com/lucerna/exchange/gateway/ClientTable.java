@@ -200,7 +200,9 @@ final class ClientTable {
             lastDrainNoticeNs = nowNs;
             client.isToldToMove = true;
             output.send(client, output.begin(new DrainingEncoder()));
-        } else if (nowNs - client.lastSendNs >= HEARTBEAT_INTERVAL_NS) {
+        } else if (nowNs - client.lastHeartbeatNs >= HEARTBEAT_INTERVAL_NS) {
+            // A busy client needs it too: with a stale estimate of log time all its requests would expire.
+            client.lastHeartbeatNs = nowNs;
             output.sendLazily(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
         }
         sweptQueueBytes += checkQueue(client);
