@@ -49,6 +49,9 @@ final class FollowerReplication {
             leaderDurableIndex = 0;
         }
         long previousIndex = request.previousIndex();
+        if (previousIndex == log.getBaseIndex() && previousIndex <= request.commitIndex()) {
+            adoptBaseTerm(request.previousTerm());
+        }
         if (!containsEntry(previousIndex, request.previousTerm())) {
             rejectRequest(request);
             return;
@@ -65,13 +68,24 @@ final class FollowerReplication {
         }
     }
 
+    /**
+     * If the leader has committed another entry at this log's base, a rollback elsewhere lost the one behind this
+     * node's snapshot. The log then follows the leader from there; see {@link RaftNode#onSnapshotInstalled}.
+     */
+    private void adoptBaseTerm(long committedTerm) {
+        long baseIndex = log.getBaseIndex();
+        if (log.getTerm(baseIndex) != committedTerm) {
+            if (log.getLastIndex() > baseIndex) {
+                state.truncateLog(baseIndex + 1);
+            }
+            state.resetLog(baseIndex, committedTerm);
+        }
+    }
+
     private void rejectRequest(AppendRequestDecoder request) {
         long previousIndex = request.previousIndex();
         long baseIndex = log.getBaseIndex();
-        if (previousIndex == baseIndex) {
-            // A rollback elsewhere lost the entry at which this log starts, so only a later snapshot can continue it.
-            requireSnapshot(baseIndex + 1);
-        } else if (previousIndex > baseIndex && request.isAtBase() == Flag.YES) {
+        if (previousIndex > baseIndex && request.isAtBase() == Flag.YES) {
             requireSnapshot(previousIndex);
         }
         AppendStatus status = previousIndex <= baseIndex ? AppendStatus.PRUNED : AppendStatus.MISMATCH;
@@ -153,7 +167,7 @@ final class FollowerReplication {
     }
 
     void onSnapshotInstalled(long index, long snapshotTerm) {
-        if (index >= log.getBaseIndex() && !containsEntry(index, snapshotTerm)) {
+        if (index > state.getCommitIndex() && !containsEntry(index, snapshotTerm)) {
             state.resetLog(index, snapshotTerm);
             matchIndex = 0;
         }

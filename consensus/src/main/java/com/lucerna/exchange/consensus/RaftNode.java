@@ -92,7 +92,10 @@ public interface RaftNode {
 
     /**
      * Reports a durable snapshot of committed state. The commit index rises to {@code index}, and the log is reset
-     * unless it holds that entry or starts after it.
+     * unless it holds that entry or is committed that far.
+     *
+     * <p>If a rollback lost that entry before any witness saw it, the log continues with the leader's entries after
+     * {@code index} all the same. The application must notice entries that do not follow its state.
      */
     void onSnapshotInstalled(long index, long term);
 
