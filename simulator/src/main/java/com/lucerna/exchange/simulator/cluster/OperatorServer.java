@@ -37,6 +37,7 @@ public final class OperatorServer extends Server {
     private final List<SimulatedDisk> disks;
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
+    private boolean isStarting;
     private long extraLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
@@ -66,7 +67,8 @@ public final class OperatorServer extends Server {
 
     @Override
     void assembleProgram(SimulatedProcess process) {
-        disks.getFirst().clearReportedError();
+        isStarting = true;
+        disks.forEach(SimulatedDisk::clearReportedError);
         var metrics = new Metrics();
         Runnable wake = process::wake;
         SegmentedLog newLog = SegmentedLog.open(disks.getFirst(), logSettings, metrics, wake, wake, wake);
@@ -102,6 +104,7 @@ public final class OperatorServer extends Server {
         });
         process.addBlockingAgent(newLog.getWriterAgent(), () -> drawSyncNs(extraLogSyncNs));
         process.addBlockingAgent(newLog.getBackgroundAgent(), () -> drawSyncNs(extraLogSyncNs));
+        isStarting = false;
     }
 
     private long drawSyncNs(long extraSyncNs) {
@@ -134,10 +137,11 @@ public final class OperatorServer extends Server {
         engine = null;
     }
 
-    /** Only an error of the log's disk may stop an operator. */
+    /** An error of the snapshot disk may stop an operator only while it starts. */
     @Override
     boolean isFailureExpected(Throwable failure) {
-        return disks.getFirst().hasReportedError();
+        return disks.getFirst().hasReportedError()
+                || (isStarting && disks.getLast().hasReportedError());
     }
 
     /** Returns the operator's status, or null while it is down or paused. */
@@ -174,7 +178,10 @@ public final class OperatorServer extends Server {
     /** Adds to the mean duration of a write on each disk until the returned action runs. */
     public Runnable slowDisks(long logDelayMs, long snapshotDelayMs) {
         addDiskDelays(logDelayMs, snapshotDelayMs);
-        return () -> addDiskDelays(-logDelayMs, -snapshotDelayMs);
+        return () -> {
+            addDiskDelays(-logDelayMs, -snapshotDelayMs);
+            resumeThreads();
+        };
     }
 
     private void addDiskDelays(long logDelayMs, long snapshotDelayMs) {

@@ -91,9 +91,17 @@ public abstract class Server {
         return () -> addPauses(-1);
     }
 
-    public final void stallRandomThread(long durationMs) {
+    /** Stalls one thread for {@code durationMs}, or until the returned action runs. */
+    public final Runnable stallRandomThread(long durationMs) {
         if (process != null) {
             process.stallRandomThread(durationMs);
+        }
+        return this::resumeThreads;
+    }
+
+    final void resumeThreads() {
+        if (process != null) {
+            process.resumeThreads();
         }
     }
 

@@ -125,6 +125,11 @@ public final class SimulatedProcess {
                 scheduler.getNowNs() + durationMs * Scheduler.NANOS_PER_MILLI;
     }
 
+    /** Ends every stall and every wait for I/O, so that none outlasts the fault that caused it. */
+    public void resumeThreads() {
+        threads.forEach(thread -> thread.nextRunNs = 0);
+    }
+
     /** Ends the process; the kernel closes its connections. */
     public void kill() {
         if (isAlive) {

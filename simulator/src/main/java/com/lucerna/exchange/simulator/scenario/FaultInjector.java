@@ -98,10 +98,7 @@ public final class FaultInjector {
             }
             case SLOW_DISK ->
                 operator.slowDisks(scheduler.drawLogUniform(1, 1_000), scheduler.drawLogUniform(1, 1_000));
-            case STALL_THREAD -> {
-                operator.stallRandomThread(scheduler.drawLogUniform(5, MAX_THREAD_STALL_MS));
-                yield () -> {};
-            }
+            case STALL_THREAD -> operator.stallRandomThread(scheduler.drawLogUniform(5, MAX_THREAD_STALL_MS));
             case REQUEST_BURST -> {
                 simulation.workload.sendBurst((int) scheduler.drawLogUniform(10, MAX_BURST_BATCH_COUNT));
                 yield () -> {};
