@@ -24,7 +24,11 @@ final class WarmUp {
 
     private WarmUp() {}
 
+    /** Does nothing with {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency. */
     static void prepareRarePaths() {
+        if ("false".equals(System.getProperty("lucerna.warmup"))) {
+            return;
+        }
         loadClasses();
         Engines.warmUpCompiler();
     }

@@ -1,0 +1,1 @@
+"""Checks of the complete history, of the registry and of the guards."""

@@ -1,0 +1,42 @@
+"""JSON over HTTP or HTTPS on loopback."""
+
+import asyncio
+import http.client
+import json
+import ssl
+from typing import Any, NamedTuple
+
+Json = Any
+
+
+class Response(NamedTuple):
+    # 0 if no complete response arrived.
+    status: int
+    body: Json
+
+
+def _send_request(port: int, path: str, body: Json, tls: ssl.SSLContext | None, headers: dict[str, str]) -> Response:
+    connection = (
+        http.client.HTTPSConnection("127.0.0.1", port, timeout=5, context=tls)
+        if tls
+        else http.client.HTTPConnection("127.0.0.1", port, timeout=5)
+    )
+    try:
+        if body is None:
+            connection.request("GET", path, headers=headers)
+        else:
+            connection.request("POST", path, json.dumps(body), {"Content-Type": "application/json"} | headers)
+        response = connection.getresponse()
+        content = response.read()
+        return Response(response.status, json.loads(content) if content[:1] in (b"{", b"[") else {})
+    except (OSError, http.client.HTTPException, json.JSONDecodeError):
+        return Response(0, {})
+    finally:
+        connection.close()
+
+
+async def request_json(
+    port: int, path: str, body: Json = None, tls: ssl.SSLContext | None = None, headers: dict[str, str] | None = None
+) -> Response:
+    """Sends a POST if there is a body, and otherwise a GET."""
+    return await asyncio.to_thread(_send_request, port, path, body, tls, headers or {})

@@ -1,0 +1,67 @@
+"""The registry's API, signed messages and Merkle trees, from docs/settlement.md."""
+
+import asyncio
+import hashlib
+import hmac
+import ssl
+import struct
+
+from audit.client.https import Json, Response, request_json
+
+
+class Registry:
+    def __init__(self, port: int, tls: ssl.SSLContext) -> None:
+        self._port = port
+        self._tls = tls
+
+    async def send_request(self, path: str, body: Json = None) -> Response:
+        """Repeats the request, which is documented as safe, until its outcome is known."""
+        while not 200 <= (response := await request_json(self._port, f"/v1/{path}", body, self._tls)).status < 500:
+            await asyncio.sleep(0.2)
+        return response
+
+    async def fetch_json(self, path: str, body: Json = None) -> Json:
+        response = await self.send_request(path, body)
+        if response.status != 200:
+            raise RuntimeError(f"the registry refused path={path}: {response}")
+        return response.body
+
+    async def fetch_certificates(self) -> list[Json]:
+        return list(await self.fetch_json("checkpoints?after=-1&limit=10000"))
+
+    async def fetch_last_cluster(self) -> Json:
+        return (await self.fetch_json("clusters"))["records"][-1]
+
+
+def _encode_string(text: str) -> bytes:
+    return struct.pack("<i", len(text.encode())) + text.encode()
+
+
+def encode_checkpoint(checkpoint: Json) -> bytes:
+    return b"".join(
+        [
+            _encode_string("lucerna.checkpoint.v1"),
+            _encode_string(checkpoint["exchangeId"]),
+            struct.pack(
+                "<iqqi", *(checkpoint[key] for key in ("generation", "epoch", "inputPosition", "rulesVersion"))
+            ),
+            *(bytes.fromhex(checkpoint[key]) for key in ("outputHash", "stateDigest", "withdrawalRoot")),
+            struct.pack("<qq", checkpoint["depositCursor"], checkpoint["depositedTotal"]),
+        ]
+    )
+
+
+def create_deposit(wallet_master_key: bytes, account_id: int, request_id: int, amount: int) -> Json:
+    wallet_input = _encode_string("lucerna.wallet.v1") + struct.pack("<i", account_id)
+    deposit_input = _encode_string("lucerna.deposit.v1") + struct.pack("<iqq", account_id, request_id, amount)
+    authenticator = hmac.digest(hmac.digest(wallet_master_key, wallet_input, "sha256"), deposit_input, "sha256")
+    return {"accountId": account_id, "requestId": request_id, "amount": amount, "authenticator": authenticator.hex()}
+
+
+def compute_withdrawal_root(withdrawn_totals: dict[int, int]) -> str:
+    leaves = sorted(withdrawn_totals.items())
+    level = [hashlib.sha256(b"\0\2" + struct.pack("<iq", *leaf)).digest() for leaf in leaves] or [bytes(32)]
+    while len(level) > 1:
+        pairs = [level[index : index + 2] for index in range(0, len(level), 2)]
+        level = [hashlib.sha256(b"\1\2" + b"".join(pair)).digest() if len(pair) == 2 else pair[0] for pair in pairs]
+    return hashlib.sha256(b"\2\2" + struct.pack("<i", len(leaves)) + level[0]).hexdigest()

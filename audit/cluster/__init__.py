@@ -1,0 +1,1 @@
+"""A real deployment on loopback, with control over its processes, disks, clocks and network."""

@@ -1,0 +1,197 @@
+"""Creates a deployment with `lucerna init`, and runs its servers behind relays."""
+
+import asyncio
+import hmac
+import os
+import socket
+import ssl
+import subprocess
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+
+from audit.client.https import Json
+from audit.cluster.machine import Machine
+from audit.cluster.relay import Direction, Relay
+from audit.cluster.release import Release
+from audit.cluster.server import Server
+
+EPOCH_S = 2
+GATEWAY_COUNT = 2
+MAX_GENERATION = 4
+
+# Below the ephemeral range, so that no other socket takes the port of a stopped server.
+_PORT_BLOCKS = range(17_000, 32_000, 120)
+_PORTS_PER_OPERATOR = 5
+_MAX_OPERATOR_COUNT = 5
+# Small segments make the log roll over, be pruned and be recycled within a run.
+_SETTINGS = """\
+[log]
+segment_bytes = 524_288
+max_payload_bytes = 131_072
+cache_bytes = 8_388_608
+
+[operator]
+feed_history_bytes = 33_554_432
+"""
+# A run starts hundreds of JVMs, so these favor start-up. LUCERNA_SERVER_OPTIONS can override them.
+_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -Xmx2g -Dlucerna.warmup=false"
+
+
+def _reserve_port_block() -> socket.socket:
+    """Returns a listener on the first port of a free block, which keeps other audits out of the block."""
+    for first_port in _PORT_BLOCKS:
+        try:
+            reservation = socket.create_server(("127.0.0.1", first_port))
+            for port in range(first_port + 1, first_port + _PORT_BLOCKS.step):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return reservation
+    raise RuntimeError(f"no free block of ports in {_PORT_BLOCKS}")
+
+
+def format_hosts(count: int) -> str:
+    return ",".join(["127.0.0.1"] * count)
+
+
+class Deployment:
+    def __init__(self, release: Release, work_directory: Path, operator_count: int) -> None:
+        self._release = release
+        self._work_directory = work_directory
+        self.directory = work_directory / "exchange"
+        self._reservation = _reserve_port_block()
+        self._partitions: list[set[Direction]] = []
+        (work_directory / "logs").mkdir(parents=True)
+        self._create_files(operator_count)
+        self._relay = Relay()
+        config = self._read_toml("lucerna.toml")
+        self.exchange_id: str = config["exchange_id"]
+        self.tls = self.create_tls_context()
+        registry = config["registry"]
+        self.registry = self._create_server("registry", ["registry"], [registry["port"]], registry["status_port"], [])
+        # The operators of each running generation. `upgrade start` continues with consecutive ports.
+        self.clusters: dict[int, list[Server]] = {}
+        self.generation = 1
+        first_port = self.add_cluster(1)[0].ports[0]
+        port_count = MAX_GENERATION * _MAX_OPERATOR_COUNT * _PORTS_PER_OPERATOR
+        remote_ports = [*self.registry.ports, *range(first_port, first_port + port_count)]
+        self.gateways = [
+            self._create_server(
+                f"gateway-{index}",
+                ["gateway", "--id", str(index)],
+                [gateway["port"], gateway["web_port"]],
+                gateway["status_port"],
+                remote_ports,
+            )
+            for index, gateway in enumerate(config["gateways"])
+        ]
+
+    @property
+    def operators(self) -> list[Server]:
+        """The operators of the active cluster."""
+        return self.clusters[self.generation]
+
+    @property
+    def servers(self) -> list[Server]:
+        return [self.registry, *self.gateways, *(server for cluster in self.clusters.values() for server in cluster)]
+
+    def _create_files(self, operator_count: int) -> None:
+        self.directory.mkdir()
+        (self.directory / "settings.toml").write_text(_SETTINGS)
+        options = {
+            "--dir": self.directory,
+            "--base-port": self._reservation.getsockname()[1] + 1,
+            "--epoch-s": EPOCH_S,
+            "--operators": format_hosts(operator_count),
+            "--gateways": format_hosts(GATEWAY_COUNT),
+            "--shards": 2,
+        }
+        completed = self._run_launcher("init", "--faucet", *(f"{name}={value}" for name, value in options.items()))
+        if completed.returncode != 0:
+            raise RuntimeError(f"lucerna init failed: {completed.stdout}")
+
+    def _run_launcher(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        environment = os.environ | {"LUCERNA_JAVA_OPTIONS": _JAVA_OPTIONS, "LUCERNA_DIR": str(self.directory)}
+        command = [str(self._release.launcher), *arguments]
+        return subprocess.run(
+            command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=120
+        )
+
+    async def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return await asyncio.to_thread(self._run_launcher, *arguments)
+
+    def _read_toml(self, name: str) -> Json:
+        return tomllib.loads((self.directory / name).read_text())
+
+    def _create_server(
+        self, name: str, arguments: list[str], ports: list[int], status_port: int, remote_ports: list[int]
+    ) -> Server:
+        machine = Machine(
+            self._work_directory / "control" / name, [self.directory / kind / name for kind in ("data", "snapshots")]
+        )
+        options = [_JAVA_OPTIONS, "-Dlucerna.spin.loops=", os.environ.get("LUCERNA_SERVER_OPTIONS", "")]
+        if redirects := self._relay.open_listeners(name, remote_ports):
+            options.append("-Dlucerna.redirect.ports=" + ",".join(f"{old}={new}" for old, new in redirects.items()))
+        environment = {
+            "LUCERNA_JAVA_OPTIONS": " ".join(options),
+            "LD_PRELOAD": str(self._release.interposer),
+            "AUDIT_CONTROL": str(machine.control_directory),
+            "AUDIT_DISK": str(self.directory),
+        }
+        command = [str(self._release.launcher), *arguments, "--dir", str(self.directory)]
+        log_path = self._work_directory / "logs" / f"{name}.log"
+        return Server(name, command, environment, log_path, machine, ports, status_port)
+
+    def add_cluster(self, generation: int) -> list[Server]:
+        """Adds the operators of an existing cluster file, without starting them."""
+        members = self._read_toml(f"cluster-{generation}.toml")["operators"]
+        ports = [[member[f"{kind}_port"] for kind in ("peer", "order", "feed", "snapshot")] for member in members]
+        earlier_ports = [server.ports for server in self.clusters.get(generation - 1, [])]
+        remote_ports = [port for group in (self.registry.ports, *earlier_ports, *ports) for port in group]
+        self.clusters[generation] = [
+            self._create_server(
+                f"operator-{generation}-{index}",
+                ["operator", "--generation", str(generation), "--id", str(index)],
+                ports[index],
+                member["status_port"],
+                remote_ports,
+            )
+            for index, member in enumerate(members)
+        ]
+        return self.clusters[generation]
+
+    def block_traffic(self, links: Iterable[tuple[Server, Server]]) -> set[Direction]:
+        """Blocks what each (sender, receiver) pair sends, whichever of the two connected. Returns the partition."""
+        partition: set[Direction] = set()
+        for sender, receiver in links:
+            partition |= {((sender.name, port), True) for port in receiver.ports}
+            partition |= {((receiver.name, port), False) for port in sender.ports}
+        self._partitions.append(partition)
+        self._relay.set_blocked(set().union(*self._partitions), should_reset=False)
+        return partition
+
+    def heal_partition(self, partition: set[Direction], should_reset: bool) -> None:
+        self._partitions.remove(partition)
+        self._relay.set_blocked(set().union(*self._partitions), should_reset)
+
+    def create_tls_context(self, key_owner: str | None = None) -> ssl.SSLContext:
+        """Returns a client context, with the certificate in keys/<key_owner> if that is given."""
+        context = ssl.create_default_context(cafile=self.directory / "ca.pem")
+        context.check_hostname = False
+        if key_owner:
+            keys = self.directory / "keys" / key_owner
+            context.load_cert_chain(keys / "tls-certificate.pem", keys / "tls-key.pem")
+        return context
+
+    def read_secret(self, key_owner: str, name: str) -> bytes:
+        return bytes.fromhex((self.directory / "keys" / key_owner / name).read_text().split(":")[1])
+
+    def derive_api_secret(self, key_id: int) -> str:
+        master_secret = self.read_secret("administrator", "api-master.key")
+        return hmac.digest(master_secret, f"lucerna-api-key-v1:{key_id}".encode(), "sha256").hex()
+
+    async def close(self) -> None:
+        await asyncio.gather(*(server.stop_process() for server in self.servers))
+        self._relay.close()
+        self._reservation.close()

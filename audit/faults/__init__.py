@@ -1,0 +1,1 @@
+"""Seeded faults, and the promises that must hold while each one lasts."""

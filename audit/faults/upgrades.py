@@ -1,0 +1,153 @@
+"""Blue-green upgrades by the procedure for separate hosts, with a fault around each handoff."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import AsyncIterator, Callable
+
+from audit.checks.settlement import check_forged_checkpoints
+from audit.cluster.deployment import EPOCH_S, format_hosts
+from audit.cluster.server import Server
+from audit.context import Context
+from audit.faults.sampling import ShuffledCycle
+from audit.faults.scenarios import Scenarios
+
+_GAP_LIMIT_S = 1.0
+
+# Takes the time.time() of the handoff.
+_Disturbance = Callable[[float], contextlib.AbstractAsyncContextManager[None]]
+
+
+class Upgrades:
+    def __init__(self, context: Context, generator: random.Random, scenarios: Scenarios) -> None:
+        self._context = context
+        self._deployment = context.deployment
+        self._history = context.history
+        self._generator = generator
+        self._scenarios = scenarios
+        self._injector = scenarios.injector
+        self._aborts = ShuffledCycle[_Disturbance](generator, [self._request_abort, self._stop_green])
+        self._disturbances = ShuffledCycle[_Disturbance](
+            generator,
+            [self._leave_undisturbed, self._fail_blue, self._fail_green, self._cut_power, self._fail_other_tiers],
+        )
+
+    @property
+    def _green(self) -> list[Server]:
+        return self._deployment.clusters[self._deployment.generation + 1]
+
+    async def upgrade_cluster(self) -> None:
+        """One attempt that should abort, one with a fault at the handoff, then undisturbed ones until it completes."""
+        async with self._context.require_completion("upgrade", "a successful 'upgrade start'"):
+            await self._repeat_command("start", "--hosts", format_hosts(self._generator.choice((3, 5))))
+        for server in self._deployment.add_cluster(self._deployment.generation + 1):
+            server.start_process()
+        for disturbance in (self._aborts.draw_option(), self._disturbances.draw_option()):
+            if await self._attempt_handoff(disturbance):
+                break
+        else:
+            async with self._context.require_completion("upgrade", "a completed handoff"):
+                while not await self._attempt_handoff(self._leave_undisturbed):
+                    pass
+        await self._retire_blue()
+
+    async def _repeat_command(self, *arguments: str) -> None:
+        while (completed := await self._deployment.run_command("upgrade", *arguments)).returncode != 0:
+            self._history.log_event(f"  upgrade {arguments[0]}: {completed.stdout.strip()}")
+            await asyncio.sleep(1)
+
+    async def _announce_handoff(self) -> float:
+        """Returns the approximate time.time() of the handoff."""
+        await self._context.wait_until_healthy(self._deployment.servers)
+        async with self._context.require_completion("upgrade", "a successful 'upgrade announce'"):
+            for server in self._green:
+                while not (await server.fetch_status()).get("handoff", {}).get("hasReproducedDigest"):
+                    await asyncio.sleep(0.2)
+            for epoch_count in itertools.count(2):
+                status = await self._deployment.operators[0].fetch_status()
+                epoch = str(status["epoch"] + epoch_count)
+                completed = await self._deployment.run_command("upgrade", "announce", "--epoch", epoch)
+                if (
+                    completed.returncode == 0
+                    or (await self._context.registry.fetch_last_cluster())["state"] == "PENDING"
+                ):
+                    break
+                self._history.log_event(f"  upgrade announce: {completed.stdout.strip()}")
+        return float(status["execution"]["lastEpochEndTimeMs"] / 1000 + epoch_count * EPOCH_S)
+
+    async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
+        handoff_s = await self._announce_handoff()
+        name = "handoff" + disturbance.__name__
+        self._history.faults[name] += 1
+        self._history.log_event(f"fault {self._history.faults.total()}: {name}")
+        start_s = time.monotonic()
+        async with disturbance(handoff_s):
+            await asyncio.sleep(max(0, handoff_s - time.time()) + 0.5)
+        async with self._context.require_completion("P6", "a confirmed or aborted announcement"):
+            while (state := (await self._context.registry.fetch_last_cluster())["state"]) == "PENDING":
+                await asyncio.sleep(0.2)
+        self._history.log_event(f"  announcement state={state}")
+        self._history.counters[f"upgrades_{state.lower()}"] += 1
+        await self._context.wait_for_acknowledgment(f"after an upgrade with state={state}")
+        if disturbance in (self._leave_undisturbed, self._request_abort, self._stop_green):
+            self._scenarios.check_acknowledgment_gap("P9", start_s, _GAP_LIMIT_S)
+        await check_forged_checkpoints(self._context)
+        return bool(state == "CONFIRMED")
+
+    async def _retire_blue(self) -> None:
+        await self._context.wait_until_healthy(self._green)
+        async with self._context.require_completion("upgrade", "a successful 'upgrade retire'"):
+            await self._repeat_command("retire")
+        await asyncio.gather(*(server.stop_process() for server in self._deployment.operators))
+        del self._deployment.clusters[self._deployment.generation]
+        self._deployment.generation += 1
+
+    async def _wait_for_handoff(self, handoff_s: float) -> None:
+        """Returns just before SEAL, between SEAL and COMMIT, or just after."""
+        await asyncio.sleep(handoff_s - time.time() + self._generator.uniform(-0.01, 0.02))
+
+    @contextlib.asynccontextmanager
+    async def _leave_undisturbed(self, _handoff_s: float) -> AsyncIterator[None]:
+        yield
+
+    @contextlib.asynccontextmanager
+    async def _request_abort(self, _handoff_s: float) -> AsyncIterator[None]:
+        await self._deployment.run_command("upgrade", "abort")
+        yield
+
+    @contextlib.asynccontextmanager
+    async def _stop_green(self, handoff_s: float) -> AsyncIterator[None]:
+        """Green stops so shortly before the handoff that blue may seal and have to time out."""
+        fault = self._generator.choice((self._injector.kill_processes, self._injector.pause_processes))
+        await asyncio.sleep(handoff_s - time.time() - self._generator.choice((0.04, 0.5)))
+        async with self._injector.inject_fault(fault, self._green):
+            yield
+
+    @contextlib.asynccontextmanager
+    async def _fail_minority(self, handoff_s: float, operators: list[Server]) -> AsyncIterator[None]:
+        operators = await self._scenarios.order_operators(operators, is_leader_first=True)
+        await self._wait_for_handoff(handoff_s)
+        async with self._scenarios.inject_minority_faults(operators):
+            yield
+            await self._context.wait_for_acknowledgment("after a handoff with a faulty minority")
+
+    def _fail_blue(self, handoff_s: float) -> contextlib.AbstractAsyncContextManager[None]:
+        return self._fail_minority(handoff_s, self._deployment.operators)
+
+    def _fail_green(self, handoff_s: float) -> contextlib.AbstractAsyncContextManager[None]:
+        return self._fail_minority(handoff_s, self._green)
+
+    @contextlib.asynccontextmanager
+    async def _cut_power(self, handoff_s: float) -> AsyncIterator[None]:
+        servers = self._generator.choice((self._deployment.operators, self._green, self._deployment.servers))
+        await self._wait_for_handoff(handoff_s)
+        async with self._injector.inject_fault(self._injector.cut_power, servers):
+            yield
+
+    @contextlib.asynccontextmanager
+    async def _fail_other_tiers(self, handoff_s: float) -> AsyncIterator[None]:
+        await self._wait_for_handoff(handoff_s)
+        async with self._scenarios.inject_registry_fault(), self._scenarios.inject_gateway_fault(1):
+            yield

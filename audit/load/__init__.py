@@ -1,0 +1,1 @@
+"""The clients that run during the faults, and check each answer as it arrives."""
