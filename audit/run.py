@@ -94,8 +94,9 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
 
         price_task.cancel()
         wallets.is_sending = False
-        context.history.log_event("trying the guards")
-        await check_guards(context)
+        if not context.history.violations:
+            context.history.log_event("trying the guards")
+            await check_guards(context)
         context.history.log_event("checking the history")
         for trader in traders:
             trader.is_sending = False

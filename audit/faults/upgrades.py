@@ -40,6 +40,7 @@ class Upgrades:
 
     async def upgrade_cluster(self) -> None:
         """One attempt that should abort, one with a fault at the handoff, then undisturbed ones until it completes."""
+        self._history.log_event(f"starting generation={self._deployment.generation + 1}")
         async with self._context.require_completion("upgrade", "a successful 'upgrade start'"):
             await self._repeat_command("start", "--hosts", format_hosts(self._generator.choice((3, 5))))
         for server in self._deployment.add_cluster(self._deployment.generation + 1):
