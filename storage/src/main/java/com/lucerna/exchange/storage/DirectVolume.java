@@ -52,7 +52,7 @@ public final class DirectVolume implements Volume {
     public VolumeFile open(String name) {
         Path path = directory.resolve(name);
         try {
-            return new DirectVolumeFile(path, openChannel(path));
+            return new DirectVolumeFile(path, openChannel(path, StandardOpenOption.READ, StandardOpenOption.DSYNC));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open file=" + path, e);
         }
@@ -128,9 +128,17 @@ public final class DirectVolume implements Volume {
         }
     }
 
-    private static FileChannel openChannel(Path path) throws IOException {
-        Set<OpenOption> options = new HashSet<>(
-                List.of(StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DSYNC, DIRECT_OPTION));
+    static FileChannel openUnsyncedChannel(Path path) {
+        try {
+            return openChannel(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open file=" + path + " for unsynced writes", e);
+        }
+    }
+
+    private static FileChannel openChannel(Path path, OpenOption... furtherOptions) throws IOException {
+        Set<OpenOption> options = new HashSet<>(List.of(StandardOpenOption.WRITE, DIRECT_OPTION));
+        options.addAll(List.of(furtherOptions));
         try {
             if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
                 return FileChannel.open(path, options);
@@ -141,7 +149,7 @@ public final class DirectVolume implements Volume {
         // Some file systems have no direct I/O. O_DSYNC alone is as durable, with a longer latency tail.
         options.remove(DIRECT_OPTION);
         FileChannel channel = FileChannel.open(path, options);
-        LOGGER.info("direct I/O is unavailable, using synced buffered writes: file={}", path);
+        LOGGER.info("direct I/O is unavailable, using buffered writes: file={}", path);
         return channel;
     }
 

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link DirectVolume}. */
 final class DirectVolumeFile implements VolumeFile {
@@ -18,6 +19,7 @@ final class DirectVolumeFile implements VolumeFile {
 
     private final Path path;
     private final FileChannel channel;
+    private @Nullable FileChannel unsyncedChannel;
 
     DirectVolumeFile(Path path, FileChannel channel) {
         this.path = path;
@@ -26,16 +28,28 @@ final class DirectVolumeFile implements VolumeFile {
 
     @Override
     public void write(long position, ByteBuffer source) {
+        writeFully(channel, position, source);
+    }
+
+    @Override
+    public void writeUnsynced(long position, ByteBuffer source) {
+        if (unsyncedChannel == null) {
+            unsyncedChannel = DirectVolume.openUnsyncedChannel(path);
+        }
+        writeFully(unsyncedChannel, position, source);
+    }
+
+    private void writeFully(FileChannel target, long position, ByteBuffer source) {
         if (!isAligned(position, source)) {
             throw new IllegalArgumentException("unaligned write: position=" + position + " source=" + source);
         }
         try {
             long nextPosition = position;
             while (source.hasRemaining()) {
-                nextPosition += channel.write(source, nextPosition);
+                nextPosition += target.write(source, nextPosition);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("synced write failed: file=" + path + " position=" + position, e);
+            throw new UncheckedIOException("write failed: file=" + path + " position=" + position, e);
         }
     }
 
@@ -81,6 +95,9 @@ final class DirectVolumeFile implements VolumeFile {
     public void close() {
         try {
             channel.close();
+            if (unsyncedChannel != null) {
+                unsyncedChannel.close();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot close file=" + path, e);
         }

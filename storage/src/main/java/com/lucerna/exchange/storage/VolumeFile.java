@@ -15,6 +15,14 @@ public interface VolumeFile extends AutoCloseable {
     void write(long position, ByteBuffer source);
 
     /**
+     * As {@link #write}, but the bytes need not be durable before the next {@link #truncate}. It spares the device a flush
+     * and, when it extends the file, a journal commit. Only one thread may call it, and not after a rename.
+     */
+    default void writeUnsynced(long position, ByteBuffer source) {
+        write(position, source);
+    }
+
+    /**
      * Reads until {@code target} is full or the file ends, and returns the byte count. Any position, length and buffer
      * is allowed; a read that is aligned like a write avoids a copy.
      */
@@ -22,7 +30,7 @@ public interface VolumeFile extends AutoCloseable {
 
     long getSizeBytes();
 
-    /** Shortens the file to {@code sizeBytes}, which need not be aligned. */
+    /** Shortens the file to {@code sizeBytes}, which need not be aligned, and syncs it. */
     void truncate(long sizeBytes);
 
     @Override

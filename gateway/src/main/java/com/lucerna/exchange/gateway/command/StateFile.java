@@ -2,11 +2,11 @@ package com.lucerna.exchange.gateway.command;
 
 import com.lucerna.exchange.settlement.RegistryJson;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +20,7 @@ import tools.jackson.core.JacksonException;
 final class StateFile<T> {
     static final int FORMAT_VERSION = 1;
 
+    private static final int SECTOR_BYTES = 512;
     private static final Logger LOGGER = LoggerFactory.getLogger(StateFile.class);
 
     private final Path file;
@@ -45,13 +46,11 @@ final class StateFile<T> {
         if (value.equals(savedValue)) {
             return;
         }
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try {
-            Files.writeString(temporaryFile, RegistryJson.MAPPER.writeValueAsString(value));
-            try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-                channel.force(/* metaData= */ false);
-            }
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            byte[] json = RegistryJson.MAPPER.writeValueAsBytes(value);
+            byte[] content = Arrays.copyOf(json, Math.max(json.length, SECTOR_BYTES));
+            Arrays.fill(content, json.length, content.length, (byte) ' ');
+            replaceContent(content);
             savedValue = value;
             isFailing = false;
         } catch (IOException exception) {
@@ -60,5 +59,17 @@ final class StateFile<T> {
             }
             isFailing = true;
         }
+    }
+
+    /** One sector is overwritten atomically. A rename would commit the file system's journal, which stalls log syncs. */
+    private void replaceContent(byte[] content) throws IOException {
+        if (content.length == SECTOR_BYTES && Files.exists(file) && Files.size(file) == SECTOR_BYTES) {
+            Files.write(file, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+            return;
+        }
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.write(temporaryFile, content, StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

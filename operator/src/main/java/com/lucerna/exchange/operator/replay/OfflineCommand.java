@@ -51,7 +51,9 @@ abstract class OfflineCommand implements Subcommand, Callable<Integer> {
 
     /** Returns the deployment's log settings without preallocation, which a running operator does by itself. */
     static LogSettings loadLogSettings(Deployment deployment) {
-        return deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT).removePreallocation();
+        return deployment
+                .loadSettings("log", LogSettings.class, LogSettings.DEFAULT)
+                .removePreallocation();
     }
 
     static void reportDamage(RecordedHistory history, PrintWriter out) {

@@ -35,13 +35,23 @@ public final class BlockIo {
     /** Writes and syncs {@code length} bytes at an aligned {@code position}, padded with zeros to a whole block. */
     void writeBytes(VolumeFile file, long position, byte[] source, int length) {
         for (int offset = 0; offset < length; offset += maxRequestBytes) {
-            int requestLength = Math.min(maxRequestBytes, length - offset);
-            ByteBuffer buffer = prepareBlock(requestLength).put(source, offset, requestLength);
-            while (buffer.hasRemaining()) {
-                buffer.put((byte) 0);
-            }
-            file.write(position + offset, buffer.flip());
+            file.write(position + offset, fillBlock(source, offset, length));
         }
+    }
+
+    /** Makes one unsynced request for the bytes of {@code chunk} from {@code offset}, and returns their count. */
+    int writeChunkBlock(VolumeFile file, ChunkDescriptor chunk, byte[] source, int offset) {
+        file.writeUnsynced(chunk.fileOffset() + offset, fillBlock(source, offset, chunk.length()));
+        return Math.min(maxRequestBytes, chunk.length() - offset);
+    }
+
+    private ByteBuffer fillBlock(byte[] source, int offset, int endOffset) {
+        int requestLength = Math.min(maxRequestBytes, endOffset - offset);
+        ByteBuffer buffer = prepareBlock(requestLength).put(source, offset, requestLength);
+        while (buffer.hasRemaining()) {
+            buffer.put((byte) 0);
+        }
+        return buffer.flip();
     }
 
     private ByteBuffer prepareBlock(int length) {

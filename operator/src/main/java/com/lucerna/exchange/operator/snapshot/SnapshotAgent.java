@@ -64,7 +64,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         server = new SnapshotServer(context, store, io);
         certifier = new Certifier(context, store, peers);
         publisher = new RegistryPublisher(context, store, certifier);
-        saver = new SnapshotSaver(context, store, files, certifier);
+        saver = new SnapshotSaver(context, store, certifier);
         restorer = new SnapshotRestorer(context, store, io, peers, publisher);
         ioErrorCount = context.metrics().createCounter("snapshot_io_errors", "I/O errors on the snapshot volume");
         for (ClusterMember member : context.cluster().members()) {
@@ -209,10 +209,10 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     private int advanceSave() {
-        if (!saver.isChunkDue()) {
+        if (!saver.isBlockDue()) {
             return 0;
         }
-        saver.saveNextChunk();
+        saver.saveNextBlock();
         isUpdateNeeded |= !saver.isSaving();
         return 1;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Encodes, hashes, audits and writes one frozen epoch at a time, one paced chunk in each duty cycle. */
+/** Encodes, hashes, audits and writes one frozen epoch at a time, one paced disk request in each duty cycle. */
 final class SnapshotSaver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSaver.class);
     /** A save should take at most this fraction of an epoch, so that the engine can freeze at the next one. */
@@ -21,20 +21,24 @@ final class SnapshotSaver {
 
     private final SnapshotContext context;
     private final SnapshotStore store;
-    private final SnapshotFiles files;
+    private final BlockIo io;
     private final Certifier certifier;
     private final Gauge savingGauge;
     private final ExpandableArrayBuffer chunkBuffer = new ExpandableArrayBuffer();
     private @Nullable Save save;
+    /** The chunk in {@link #chunkBuffer}, of which {@link #writtenBytes} are written. */
+    private @Nullable ChunkDescriptor chunk;
+
+    private int writtenBytes;
     private @Nullable ClusterState previousState;
     private long lastDurationMs;
 
     private record Save(FrozenEpoch epoch, StateEncoder encoder, VolumeFile file, Pacer pacer, long startNs) {}
 
-    SnapshotSaver(SnapshotContext context, SnapshotStore store, SnapshotFiles files, Certifier certifier) {
+    SnapshotSaver(SnapshotContext context, SnapshotStore store, Certifier certifier) {
         this.context = context;
         this.store = store;
-        this.files = files;
+        io = new BlockIo(context.settings().ioBlockKib());
         this.certifier = certifier;
         savingGauge = context.metrics().createGauge("snapshot_saving", "1 while a snapshot is being saved");
     }
@@ -47,7 +51,7 @@ final class SnapshotSaver {
         return save != null;
     }
 
-    boolean isChunkDue() {
+    boolean isBlockDue() {
         return save != null && save.pacer().isReady();
     }
 
@@ -70,16 +74,20 @@ final class SnapshotSaver {
         }
     }
 
-    /** Saves the next chunk or finishes. An I/O error abandons the save; the next epoch tries again. */
-    void saveNextChunk() {
+    /** Writes the next block, after encoding its chunk, or finishes. An I/O error abandons the save; the next epoch tries again. */
+    void saveNextBlock() {
         Save current = Objects.requireNonNull(save);
         try {
-            ChunkDescriptor chunk = current.encoder().encodeNextChunk(chunkBuffer);
+            if (chunk == null || writtenBytes == chunk.length()) {
+                chunk = current.encoder().encodeNextChunk(chunkBuffer);
+                writtenBytes = 0;
+            }
             if (chunk == null) {
                 finishSave(current);
             } else {
-                current.pacer().consumeBytes(chunk.length());
-                files.writeChunk(current.file(), chunk, chunkBuffer);
+                int blockBytes = io.writeChunkBlock(current.file(), chunk, chunkBuffer.byteArray(), writtenBytes);
+                current.pacer().consumeBytes(blockBytes);
+                writtenBytes += blockBytes;
             }
         } catch (UncheckedIOException e) {
             abandonSave();
@@ -91,6 +99,7 @@ final class SnapshotSaver {
         if (save != null) {
             Save abandoned = save;
             save = null;
+            chunk = null;
             savingGauge.setValue(0);
             abandoned.epoch().engine().close();
             abandoned.file().close();
