@@ -6,6 +6,8 @@ const CHART = { left: 52, right: 596, top: 8, bottom: 112, minSpanMs: 60_000 };
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 /** @param {number | undefined} value */
 const formatCount = (value) => (value === undefined ? "" : Math.round(value).toLocaleString("en-US"));
+/** The operators are read at slightly different times, so a shorter lag would be noise. @param {number} lagMs */
+const formatLag = (lagMs) => (lagMs < 1000 ? "< 1 s" : `${formatCount(lagMs / 1000)} s`);
 
 /** @param {string} id @param {string[]} headings @param {{cells: unknown[], tone?: string}[]} rows */
 function renderTable(id, headings, rows) {
@@ -78,14 +80,14 @@ function renderCluster(cluster) {
   renderLoad(cluster.samples);
   renderTable(
     "operators",
-    ["Operator", "Role", "Epoch", "Verified position", "Lag, ms"],
+    ["Operator", "Role", "Epoch", "Verified position", "Lag"],
     operators.map(([name, { state, status }]) => ({
       cells: [
         name,
         state,
         status?.epoch,
         formatCount(status?.verifiedPosition),
-        status && formatCount(newestTimeMs - status.execution.timeMs),
+        status && formatLag(newestTimeMs - status.execution.timeMs),
       ],
       tone: getTone(state),
     })),
