@@ -65,7 +65,7 @@ class Deployment:
         (work_directory / "logs").mkdir(parents=True)
         self._create_files(operator_count)
         self._relay = Relay()
-        config = self._read_toml("lucerna.toml")
+        config = self.read_toml("lucerna.toml")
         self.exchange_id: str = config["exchange_id"]
         self.tls = self.create_tls_context()
         registry = config["registry"]
@@ -121,7 +121,7 @@ class Deployment:
     async def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return await asyncio.to_thread(self._run_launcher, *arguments)
 
-    def _read_toml(self, name: str) -> Json:
+    def read_toml(self, name: str) -> Json:
         return tomllib.loads((self.directory / name).read_text())
 
     def _create_server(
@@ -145,7 +145,7 @@ class Deployment:
 
     def add_cluster(self, generation: int) -> list[Server]:
         """Adds the operators of an existing cluster file, without starting them."""
-        members = self._read_toml(f"cluster-{generation}.toml")["operators"]
+        members = self.read_toml(f"cluster-{generation}.toml")["operators"]
         ports = [[member[f"{kind}_port"] for kind in ("peer", "order", "feed", "snapshot")] for member in members]
         earlier_ports = [server.ports for server in self.clusters.get(generation - 1, [])]
         remote_ports = [port for group in (self.registry.ports, *earlier_ports, *ports) for port in group]

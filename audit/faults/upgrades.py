@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import itertools
 import random
 import time
 from collections.abc import AsyncIterator, Callable
 
 from audit.checks.settlement import check_forged_checkpoints
+from audit.client.registry import create_announcement
 from audit.cluster.deployment import EPOCH_S, format_hosts
 from audit.cluster.server import Server
 from audit.context import Context
@@ -59,31 +59,42 @@ class Upgrades:
             self._history.log_event(f"  upgrade {arguments[0]}: {completed.stdout.strip()}")
             await asyncio.sleep(1)
 
-    async def _announce_handoff(self) -> float:
-        """Returns the approximate time.time() of the handoff."""
+    async def _wait_until_ready(self) -> None:
         await self._context.wait_until_healthy(self._deployment.servers)
-        async with self._context.require_completion("upgrade", "a successful 'upgrade announce'"):
+        async with self._context.require_completion("upgrade", "a digest that green has reproduced"):
             for server in self._green:
                 while not (await server.fetch_status()).get("handoff", {}).get("hasReproducedDigest"):
                     await asyncio.sleep(0.2)
-            for epoch_count in itertools.count(2):
-                status = await self._deployment.operators[0].fetch_status()
-                epoch = str(status["epoch"] + epoch_count)
-                completed = await self._deployment.run_command("upgrade", "announce", "--epoch", epoch)
-                if (
-                    completed.returncode == 0
-                    or (await self._context.registry.fetch_last_cluster())["state"] == "PENDING"
-                ):
-                    break
-                self._history.log_event(f"  upgrade announce: {completed.stdout.strip()}")
-        return float(status["execution"]["lastEpochEndTimeMs"] / 1000 + epoch_count * EPOCH_S)
+
+    async def _post_announcement(self, epoch_count: int) -> float:
+        """Announces through the registry's API, which takes a predictable time. Returns the handoff's time.time()."""
+        last = (await self._context.registry.fetch_last_cluster())["announcement"]
+        cluster_file = self._deployment.read_toml(f"cluster-{self._deployment.generation + 1}.toml")
+        seed = self._deployment.read_secret("administrator", "signing.key")
+        while True:
+            status = await self._deployment.operators[0].fetch_status()
+            epoch = status.get("epoch", 0) + epoch_count
+            body = create_announcement(seed, last["exchangeId"], last["id"] + 1, cluster_file, epoch)
+            response = await self._context.registry.send_request("announcements", body)
+            if response.status == 200:
+                return float(status["execution"]["lastEpochEndTimeMs"] / 1000 + epoch_count * EPOCH_S)
+            self._history.log_event(f"  announcement refused: {response.body}")
+            await asyncio.sleep(1)
 
     async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
-        handoff_s = await self._announce_handoff()
+        await self._wait_until_ready()
+        async with self._context.require_completion("upgrade", "an accepted announcement"):
+            if disturbance == self._leave_undisturbed:
+                start_s = time.monotonic()
+                await self._repeat_command("announce")
+                handoff_s = time.time()
+            else:
+                # The abort command needs the time to start a JVM.
+                handoff_s = await self._post_announcement(4 if disturbance == self._request_abort else 2)
+                start_s = time.monotonic()
         name = "handoff" + disturbance.__name__
         self._history.faults[name] += 1
         self._history.log_event(f"fault {self._history.faults.total()}: {name}")
-        start_s = time.monotonic()
         async with disturbance(handoff_s):
             await asyncio.sleep(max(0, handoff_s - time.time()) + 0.5)
         async with self._context.require_completion("P6", "a confirmed or aborted announcement"):
