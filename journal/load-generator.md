@@ -21,6 +21,9 @@ the id sums names it. Order ids are consecutive, so count, minimum, maximum and 
 execution that no client was told of, even one that traded away at once. `PlantedBugTest` has 18 bugs, each caught under
 20 seeds.
 
+On a real cluster, one order placed from the command line with a trader's key during `smoke.toml` was reported by three separate
+checks, each with its order id.
+
 The price is that the sums mean something only if all processes read the same final state. They find it without talking:
 each waits until the markets' sequence numbers stand still, and reports their sum before and after its reads. The first
 run came back "not checked" for that reason. A finished worker closed its sockets, cancel-on-disconnect fired 750 ms
@@ -39,6 +42,12 @@ A cancel first takes an order on the wrong side of the oracle. The largest marke
 so a scan after each oracle update would have put an estimated 5 to 20 µs on every cancel at the same moment. Each
 (client, market) has a stack of its newest 64 orders and a heap for each side for the rest. An order leaves these while
 a request names it, which removes the need for a map from id to order and keeps its terms exact for the checker.
+
+A profile of one thread at 25,000 messages/s with 5,000 sessions (blocking, on a busy machine) showed the two heap roots
+as the hottest Java frame, 10% of Java samples: every cancel looked at both. The price bounds now cover the heaps too; the
+gain was not measured by itself. Java code was a small part of that thread's 71% of a core. Of its native samples outside
+`epoll_wait`, 57% were socket writes, 23% reads and 20% TLS, and it allocated 2.2 MB/s. So system calls limit the
+generator, and more threads, not less work for each message, are what lowers its send lag.
 
 ## Positions without a barrier
 

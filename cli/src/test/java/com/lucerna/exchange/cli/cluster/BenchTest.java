@@ -25,6 +25,7 @@ final class BenchTest {
                 "bench",
                 "../workloads/smoke.toml",
                 "--workers=2",
+                "--election-timeout-ms=500",
                 "--report=" + reportFile,
                 "--work-dir=" + directory.resolve("runs"));
 

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.command;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.run.LocalServers;
 import com.lucerna.exchange.loadgen.run.Topology;
@@ -23,6 +24,12 @@ final class ServerOptions {
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The servers' first port. Default: a free range.")
     private int basePort;
+
+    @Option(
+            names = "--election-timeout-ms",
+            paramLabel = "MS",
+            description = "The leader's silence that starts an election. Default: ${DEFAULT-VALUE}.")
+    private int electionTimeoutMs = DeploymentPlan.DEFAULT_ELECTION_TIMEOUT_MS;
 
     @Option(names = "--settings", paramLabel = "FILE", description = "The servers' settings.toml.")
     private @Nullable Path settingsFile;
@@ -73,7 +80,8 @@ final class ServerOptions {
     Testbed createServers(WorkDirectory directory, Workload workload, Topology topology) {
         String settings = settingsFile == null ? "" : WorkloadSource.readText(settingsFile);
         return directory
-                .addResource(new LocalServers(directory.getDeploymentPath(), workload, topology, basePort, settings))
+                .addResource(new LocalServers(
+                        directory.getDeploymentPath(), workload, topology, basePort, electionTimeoutMs, settings))
                 .getTestbed();
     }
 

@@ -26,9 +26,16 @@ public final class LocalServers implements AutoCloseable {
     /**
      * Creates the deployment in {@code directory}, and starts nothing.
      *
+     * @param electionTimeoutMs raised to ten round trips between operators
      * @param settings the text of its settings file; a table {@code log} is added if it has none
      */
-    public LocalServers(Path directory, Workload workload, Topology topology, int basePort, String settings) {
+    public LocalServers(
+            Path directory,
+            Workload workload,
+            Topology topology,
+            int basePort,
+            int electionTimeoutMs,
+            String settings) {
         String logTable =
                 settings.contains("[log]") ? "" : "\n[log]\npreallocated_bytes = " + estimateLogBytes(workload) + "\n";
         ResultFiles.writeFile(
@@ -40,7 +47,7 @@ public final class LocalServers implements AutoCloseable {
                         topology.shardCount(),
                         GENESIS_EPOCH_MS)
                 .withBasePort(basePort)
-                .withElectionTimeoutMs(Math.max(DeploymentPlan.DEFAULT_ELECTION_TIMEOUT_MS, (int) (10 * roundTripMs)));
+                .withElectionTimeoutMs(Math.max(electionTimeoutMs, (int) (10 * roundTripMs)));
         cluster = LocalCluster.create(directory, plan);
         if (!topology.isSpinning()) {
             cluster.disableSpinning();

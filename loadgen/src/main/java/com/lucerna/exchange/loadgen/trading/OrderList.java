@@ -18,7 +18,7 @@ final class OrderList {
     private long[] stack = new long[4];
 
     private int stackCount;
-    /** No bid in the stack is above this price, and no ask is below the next. */
+    /** No bid is above this price and no ask is below the next, which spares most draws the cache misses of a search. */
     private long bidBoundTicks;
 
     private long askBoundTicks = Long.MAX_VALUE;
@@ -64,17 +64,21 @@ final class OrderList {
 
     /** Removes a bid above the oracle or an ask below it into {@code request}. Returns false if there is none. */
     boolean takeWrongSideOrder(long oracleTicks, Request request) {
-        if (bidBoundTicks > oracleTicks || askBoundTicks < oracleTicks) {
-            for (int index = stackCount - 1; index >= 0; index--) {
-                if (isOnWrongSide(stack[2 * index + 1], oracleTicks)) {
-                    takeFromStack(index, request);
-                    return true;
-                }
-            }
-            bidBoundTicks = Math.min(bidBoundTicks, oracleTicks);
-            askBoundTicks = Math.max(askBoundTicks, oracleTicks);
+        if (bidBoundTicks <= oracleTicks && askBoundTicks >= oracleTicks) {
+            return false;
         }
-        return takeWrongSideBest(bids, oracleTicks, request) || takeWrongSideBest(asks, oracleTicks, request);
+        for (int index = stackCount - 1; index >= 0; index--) {
+            if (isOnWrongSide(stack[2 * index + 1], oracleTicks)) {
+                takeFromStack(index, request);
+                return true;
+            }
+        }
+        if (takeWrongSideBest(bids, oracleTicks, request) || takeWrongSideBest(asks, oracleTicks, request)) {
+            return true;
+        }
+        bidBoundTicks = Math.min(bidBoundTicks, oracleTicks);
+        askBoundTicks = Math.max(askBoundTicks, oracleTicks);
+        return false;
     }
 
     private static boolean takeWrongSideBest(@Nullable OrderHeap heap, long oracleTicks, Request request) {
