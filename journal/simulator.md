@@ -1,0 +1,42 @@
+# What the simulator found
+
+## Design
+
+Every server is a set of single-threaded agents behind interfaces for the clock, network and disk, so the simulator steps
+the production code. Blocking I/O is modelled as a wait between an agent's duty cycles, and a torn write as an error
+thrown from the middle of one. Virtual threads would model blocking exactly, but their scheduling is not seeded.
+
+P1 is checked by searching every log write for the client order id, so the check does not depend on the log's format or
+on the durable index that it is meant to test. Half of the orders carry no client order id, because the engine's
+duplicate check would otherwise hide a second execution.
+
+## Random faults were not enough
+
+The first 500 seeds of independent random faults found no bug in the product. A rollback matters only when a bare
+majority holds an entry and its other holders are unreachable, and random faults almost never arrange that. Two scenarios
+that script this arrangement and randomize the rest failed 9 of their first 800 seeds.
+
+## Bugs
+
+| Promise | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| P6 | The old cluster led again after a completed upgrade (8 of 400 `UPGRADE_WITH_LOST_DISK` seeds) | Gateways stop witnessing it at the handoff, so a rollback lost `COMMIT` unnoticed | It retires when its successor or the registry says so |
+| P3 | A stream went back to earlier sequence numbers | After a gap of unknown length, the feed moved to a lagging operator | The gateway and the SDK keep the highest number delivered |
+| P8 | A leader with a full disk refused all orders while the followers had space | Admission control kept appends from failing, so Raft saw no problem | It hands over to a peer that can lead |
+| P8 | No epoch ended after two clocks jumped forward and back | Log time stood still until the clocks caught up | It advances at half speed |
+| P8 | All requests of a busy client expired after a jump of log time | Only idle connections got heartbeats, which carry the time | Every connection gets them |
+| P8 | A follower kept a lost entry forever | The leader had pruned the entry that should replace it | The follower truncates it and fetches a snapshot |
+| P8 | A follower of a new cluster never caught up | It had pruned behind an imported checkpoint, whose log entry no gateway had witnessed and a rollback replaced | It takes the leader's term for its base entry |
+
+The first fix for the last bug made the follower wait for a later snapshot. That deadlocked when three of five waited,
+since two cannot certify one. Resetting the log to empty was rejected on paper: the node would then vote for any log.
+
+## Failures that were the simulator's
+
+- The health check waited for a trader to have no pending request, which a busy one on a slow network never has.
+- A slow disk's last wait outlasted the fault's repair and delayed the next election, which gave a gap of 312 ms.
+- A host rebooted in 280 ms, before the gateways had noticed the dead connection, and was then elected. A cluster now
+  counts as healthy, for the next single fault, only once every operator reaches every gateway shard.
+- An operator that got an I/O error from its snapshot disk while starting stopped, which is allowed.
+- A green cluster that was killed or diverged once at `SEAL` restored its tiny state and reported within 250 ms, so the
+  handoff rightly completed. The tests that expect an abort now use a longer outage and a repeating divergence.
