@@ -186,7 +186,7 @@ public final class LogImporter implements OperatorLink.Handler {
             stream.restartStream(position);
         }
         if (bestId == NO_SOURCE && isPrunedAnywhere) {
-            restorer.requestRestore(position, "the source cluster has pruned position=" + position);
+            restorer.requestLaterState(position, "the source cluster has pruned position=" + position);
         }
     }
 

@@ -94,8 +94,11 @@ public final class Replica {
         return pipeline.canSubmit();
     }
 
-    /** Continues from a snapshot that a majority signed, or from the genesis. Requires {@link #canLoadState()}. */
-    void loadState(RestoredEpoch restored) {
+    /**
+     * Continues from a snapshot that a majority signed, or from the genesis. Requires {@link #canLoadState()}. A snapshot
+     * of the source cluster continues after {@code logBaseIndex}, where the entries that it covers have no effect.
+     */
+    void loadState(RestoredEpoch restored, long logBaseIndex) {
         committedState = restored.cluster().copyState();
         chain = new OutputChain(restored.cluster().getOutputHash());
         baseEpoch = restored.cluster().getEndedEpoch();
@@ -115,6 +118,7 @@ public final class Replica {
         }
         firstCurrentSlot = pipeline.getSubmittedCount();
         submitLoad(new StateMachine(committedState.copy(), restored.engine()));
+        submittedIndex = isAlignedWithLog ? submittedIndex : logBaseIndex;
         isLoaded = true;
     }
 

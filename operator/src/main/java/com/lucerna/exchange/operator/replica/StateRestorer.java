@@ -38,6 +38,11 @@ public final class StateRestorer {
     private @Nullable String requestedReason = "the operator starts";
 
     private long requestedPosition;
+    /** Whether {@link #requestedPosition} is known to be beyond the base of the log. */
+    private boolean isPositionBeyondBase;
+    /** The log index that the snapshot of the present request will reach. */
+    private long requestedIndex;
+
     private boolean isAwaitingLaterSnapshot;
     private long retryDeadlineNs;
     private long outvotedBaseEpoch = -1;
@@ -66,6 +71,16 @@ public final class StateRestorer {
         replica.unloadState();
         requestedReason = reason;
         requestedPosition = minPosition;
+        isPositionBeyondBase = false;
+    }
+
+    /**
+     * As {@link #requestRestore}, for a {@code minPosition} beyond the loaded state. The log continues any such snapshot,
+     * so one of the source cluster serves too, although it has no index in this log.
+     */
+    public void requestLaterState(long minPosition, String reason) {
+        requestRestore(minPosition, reason);
+        isPositionBeyondBase = true;
     }
 
     public int maintainState(long nowNs) {
@@ -76,13 +91,15 @@ public final class StateRestorer {
             requestRestore(0, "no later snapshot appeared");
         }
         long minIndex = Math.max(log.getBaseIndex(), raft.getRequiredSnapshotIndex());
-        long reachableIndex = replica.isLoaded() ? replica.getSubmittedIndex() : request.minIndex();
+        long reachableIndex = replica.isLoaded() ? replica.getSubmittedIndex() : requestedIndex;
         if (requestedReason == null && reachableIndex < minIndex) {
             requestRestore(replica.isLoaded() ? 0 : request.minPosition(), "the log is pruned to index=" + minIndex);
         }
         if (requestedReason != null) {
             abandonRestore();
-            request = new RestoreRequest(minIndex, requestedPosition);
+            requestedIndex = minIndex;
+            boolean isIndexImplied = isPositionBeyondBase && minIndex == log.getBaseIndex();
+            request = new RestoreRequest(isIndexImplied ? 0 : minIndex, requestedPosition);
             LOG.info("Restoring a snapshot because {}: {}", requestedReason, request);
             requestedReason = null;
             snapshots.setSignablePosition(0);
@@ -107,7 +124,7 @@ public final class StateRestorer {
         if (divergence != null) {
             healDivergence(divergence, nowNs);
         } else if (replica.getRequiredPosition() > 0) {
-            requestRestore(replica.getRequiredPosition(), "the imported log starts after the state");
+            requestLaterState(replica.getRequiredPosition(), "the imported log starts after the state");
         }
     }
 
@@ -143,7 +160,9 @@ public final class StateRestorer {
         if (address.generation() == spec.getGeneration() && address.index() > 0) {
             raft.onSnapshotInstalled(address.index(), address.term());
         }
-        replica.loadState(new RestoredEpoch(address, restored.cluster(), engineDecorator.apply(restored.engine())));
+        replica.loadState(
+                new RestoredEpoch(address, restored.cluster(), engineDecorator.apply(restored.engine())),
+                log.getBaseIndex());
         isAwaitingLaterSnapshot = false;
         LOG.info("Restored epoch={} position={} from {}", replica.getBaseEpoch(), replica.getBasePosition(), address);
     }

@@ -4,12 +4,15 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.scenario.Upgrade.Step;
 import com.lucerna.exchange.simulator.scenario.Upgrades.HandoffFault;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each run also checks that one cluster is active at the end, nothing is lost, and the gap stays under 1 s. */
 class UpgradeTest {
@@ -48,6 +51,36 @@ class UpgradeTest {
             assertThat(Upgrades.runUpgrade(simulation, fault, step, 0)).isEqualTo(isCommitExpected);
             assertThat(Upgrades.runUpgrade(simulation, HandoffFault.NONE, step, 0))
                     .isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void greenWithPrunedLogReloadsAfterEachOutageInWhichBluePrunes(int greenCount) {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, greenCount);
+            upgrade.startGreen();
+            simulation.waitUntil(
+                    "green to prune its log",
+                    () -> upgrade.green.matchesAllReports(report -> report.log().baseIndex() > 0));
+            // The second and third outage start before green has saved a snapshot of its own again.
+            for (int count = 0; count < 4; count++) {
+                List<Runnable> restarts = upgrade.green.getOperators().stream()
+                        .map(OperatorServer::kill)
+                        .toList();
+                simulation.runForMs(10 * EPOCH_LENGTH_MS);
+                long blueEpoch = Scripts.getLeader(simulation).createReport().epoch();
+                restarts.forEach(Runnable::run);
+                simulation.waitUntil(
+                        "green to reach epoch=" + blueEpoch,
+                        () -> upgrade.green.matchesAllReports(report -> report.epoch() >= blueEpoch - 1));
+                simulation.runForMs(count < 2 ? 0 : 5 * EPOCH_LENGTH_MS);
+            }
+            upgrade.announce();
+
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(true);
         });
     }
 
