@@ -11,7 +11,11 @@ import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +39,13 @@ final class GatewayConnector implements LinkListener {
     private final ExchangeSession session;
     private final SessionGroup group;
     private final SessionOptions options;
+    /** The first gateway, then the others at random, so that the clients of a failed one spread over all the others. */
+    private final List<Integer> gatewayOrder;
+
     private @Nullable Link candidate;
     private @Nullable Link established;
     private boolean isConnecting;
-    private int gatewayIndex;
+    private int orderIndex;
     private int failureCount;
     private int timeoutCount;
     private long deadlineMs;
@@ -48,7 +55,10 @@ final class GatewayConnector implements LinkListener {
         this.session = session;
         this.group = group;
         this.options = options;
-        this.gatewayIndex = options.gateways().size() - 1;
+        gatewayOrder = new ArrayList<>(
+                IntStream.range(0, options.gateways().size()).boxed().toList());
+        Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), group.random);
+        orderIndex = gatewayOrder.size() - 1;
     }
 
     /** Starts on the next gateway, unless an attempt is under way. */
@@ -77,7 +87,7 @@ final class GatewayConnector implements LinkListener {
     }
 
     int getGatewayIndex() {
-        return gatewayIndex;
+        return gatewayOrder.get(orderIndex);
     }
 
     void runTimers(long nowMs) {
@@ -103,14 +113,14 @@ final class GatewayConnector implements LinkListener {
     }
 
     private void startAttempt() {
-        gatewayIndex = (gatewayIndex + 1) % options.gateways().size();
+        orderIndex = (orderIndex + 1) % gatewayOrder.size();
         deadlineMs = group.getNowMs() + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
-        candidate = group.network.connect(options.gateways().get(gatewayIndex), LinkKind.CLIENT, this);
+        candidate = group.network.connect(options.gateways().get(getGatewayIndex()), LinkKind.CLIENT, this);
     }
 
     private void failAttempt(String reason) {
         closeCandidate();
-        InetSocketAddress address = options.gateways().get(gatewayIndex);
+        InetSocketAddress address = options.gateways().get(getGatewayIndex());
         int completedRounds = ++failureCount / options.gateways().size();
         if (completedRounds == 0) {
             startAttempt();

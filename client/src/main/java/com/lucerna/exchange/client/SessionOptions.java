@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The identity and timeouts of a session.
  *
- * @param gateways tried in order, starting with the first
+ * @param gateways the first is tried first, and the others in an order that each session draws at random
  * @param slot distinguishes the sessions of one key; a login ends the previous connection of its slot
  * @param requestLifetimeMs a request that is not executed within this much log time gets {@code EXPIRED}
  * @param holdTimeoutMs how long a request waits for a connection before the SDK refuses it

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,28 @@ final class AsyncSessionTest {
         assertThat(results.get(1).exceptionNow()).hasMessageContaining("RATE_LIMITED");
         assertThat(results.get(2).join().sequence()).isEqualTo(13);
         assertThat(session.getSession().getPendingCount()).isZero();
+    }
+
+    @Test
+    void spreadsTheSessionsOfAFailedGatewayOverAllOthers() {
+        List<InetSocketAddress> gateways = Stream.of("w", "x", "y", "z")
+                .map(host -> InetSocketAddress.createUnresolved(host, 1))
+                .toList();
+        int sessionCount = 60;
+        network.links.clear();
+        for (int slot = 0; slot < sessionCount; slot++) {
+            new AsyncSession(
+                    group,
+                    SessionOptions.createDefault(gateways, new ApiKey(100 + slot, "secret")),
+                    new SessionListener() {});
+        }
+        List<ScriptedLink> firstLinks = List.copyOf(network.links);
+        assertThat(firstLinks).hasSize(sessionCount).allMatch(link -> link.address.equals(gateways.getFirst()));
+        network.links.clear();
+        firstLinks.forEach(ScriptedLink::close);
+        advanceTime(1);
+
+        assertThat(network.links).extracting(link -> link.address).hasSameElementsAs(gateways.subList(1, 4));
     }
 
     @Test
