@@ -28,6 +28,8 @@ public final class RegistryServer implements AutoCloseable {
                         "sun.net.httpserver.maxReqTime", "30",
                         "sun.net.httpserver.maxRspTime", "60",
                         "sun.net.httpserver.maxReqHeaderSize", "16384",
+                        // Beyond the default of 200, each poll of a client would cost a TLS handshake.
+                        "sun.net.httpserver.maxIdleConnections", "4096",
                         "jdk.httpserver.maxConnections", "4096")
                 .forEach(System.getProperties()::putIfAbsent);
     }
