@@ -35,7 +35,7 @@ final class DocumentedCommands {
         Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
         setVariable("PATH", scratchDirectory + ":" + System.getenv("PATH"));
         setVariable("LUCERNA_DIR", deploymentDirectory);
-        setVariable("LUCERNA_SERVER_OPTIONS", "-Dlucerna.spin.loops=");
+        setVariable("LUCERNA_SERVER_OPTIONS", String.join(" ", TestExchange.FAST_START_OPTIONS));
     }
 
     DocumentedCommands setVariable(String name, Object value) {

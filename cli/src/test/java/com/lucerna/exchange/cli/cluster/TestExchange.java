@@ -30,6 +30,9 @@ public final class TestExchange implements AutoCloseable {
     /** Long enough for a slow machine with two cores; no test measures time. */
     public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
+    /** Tests restart servers often and measure no speed, so they skip the compiler warm-up. */
+    static final List<String> FAST_START_OPTIONS = List.of("-Dlucerna.warmup=false", "-Dlucerna.spin.loops=");
+
     private static final long MILLION = 1_000_000;
     private static final int MAX_OPEN_ORDERS = 1_000_000;
 
@@ -38,7 +41,7 @@ public final class TestExchange implements AutoCloseable {
 
     public TestExchange(Path directory, long epochLengthMs) {
         DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs).withElectionTimeoutMs(300);
-        cluster = LocalCluster.create(directory, plan).disableSpinning();
+        cluster = LocalCluster.create(directory, plan).disableSpinning().addJvmOptions(_ -> FAST_START_OPTIONS);
     }
 
     /** Starts the servers and lists the market. */
