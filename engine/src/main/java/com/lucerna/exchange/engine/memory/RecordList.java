@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.memory;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 /**
  * A doubly linked list whose links are fields of a table's records, and whose ends are fields of an owner record. The
@@ -39,23 +38,6 @@ public record RecordList(Field.Int32 head, Field.Int32 tail, Field.Int32 previou
     /** Returns the first record, or {@link Table#NO_RECORD}. */
     public long findFirst(Table table, long owner) {
         return table.findRecord(head.get(owner));
-    }
-
-    /**
-     * Returns the first record whose {@code key} exceeds {@code value}, or {@link Table#NO_RECORD}, in a list that is
-     * sorted by that key. It searches from both ends at once.
-     */
-    public long findFirstAbove(Table table, long owner, Field.Int64 key, long value) {
-        long front = findFirst(table, owner);
-        long back = table.findRecord(tail.get(owner));
-        while (front != NO_RECORD && key.get(front) <= value) {
-            if (key.get(back) <= value) {
-                return findNext(table, back);
-            }
-            front = findNext(table, front);
-            back = table.findRecord(previous.get(back));
-        }
-        return front;
     }
 
     /** Returns the record after {@code record}, or {@link Table#NO_RECORD}. */

@@ -25,7 +25,7 @@ public final class SortedIndex {
     }
 
     public static Table createNodeTable(Store store, int maxNodeCount) {
-        return new Table(store, NODE, maxNodeCount);
+        return Table.createDerivedTable(store, NODE, maxNodeCount);
     }
 
     /** Empties the index without freeing its nodes; the caller discards the node table's records. */
@@ -61,6 +61,21 @@ public final class SortedIndex {
                 value = VALUE.get(node);
                 index = LEFT.get(node);
             } else {
+                index = RIGHT.get(node);
+            }
+        }
+        return value;
+    }
+
+    /** Returns the value of the greatest key up to (major, minor) that has this major part, or 0 if there is none. */
+    public int findFloorValue(long major, long minor) {
+        int value = 0;
+        for (int index = root; index != NO_INDEX; ) {
+            long node = nodes.getRecord(index);
+            if (compareKey(major, minor, node) < 0) {
+                index = LEFT.get(node);
+            } else {
+                value = MAJOR.get(node) == major ? VALUE.get(node) : 0;
                 index = RIGHT.get(node);
             }
         }

@@ -21,7 +21,7 @@ public final class Store {
         }
     }
 
-    private static final long POOL_CAPACITY_BYTES = 64L << 30;
+    private static final long POOL_CAPACITY_BYTES = 100L << 30;
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
     private static final int POOL_RESERVE_DIVISOR = 16;
 
@@ -31,6 +31,7 @@ public final class Store {
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile boolean isViewOpen;
 
+    private long reservedCopyBytes;
     private long poolStartPosition = 1;
     private long poolEndPosition = 1;
     /** A record whose stamp is below this is copied before a write; 0 outside a freeze. */
@@ -49,6 +50,15 @@ public final class Store {
      */
     public long getHashSeed() {
         return HashIndex.mixKey(poolAddress, 0x9E3779B97F4A7C15L);
+    }
+
+    /** Checks that the pool holds a copy of every record of one more table, which is the most that one freeze makes. */
+    void reserveCopyCapacity(long tableBytes) {
+        reservedCopyBytes += tableBytes;
+        if (reservedCopyBytes > POOL_CAPACITY_BYTES) {
+            throw new IllegalStateException(
+                    "reservedCopyBytes=" + reservedCopyBytes + " exceeds poolCapacityBytes=" + POOL_CAPACITY_BYTES);
+        }
     }
 
     /** Must precede every change to a record's encoded fields. */

@@ -18,10 +18,17 @@ public final class Table {
     private final long freeStackAddress;
     private final int recordBytes;
     private final int recordShift;
+    private final boolean isDerived;
     private int indexLimit = 1;
     private int freeCount;
 
     public Table(Store store, Layout layout, int maxRecordCount) {
+        this(store, layout, maxRecordCount, false);
+        store.reserveCopyCapacity((maxRecordCount + 1L) << recordShift);
+    }
+
+    private Table(Store store, Layout layout, int maxRecordCount, boolean isDerived) {
+        this.isDerived = isDerived;
         this.store = store;
         recordBytes = layout.getRecordBytes();
         if (Integer.bitCount(recordBytes) != 1) {
@@ -33,6 +40,11 @@ public final class Table {
         freeIndexes = store.createRegion(layout.getName() + " free list", (long) maxRecordCount * Integer.BYTES);
         baseAddress = records.getAddress();
         freeStackAddress = freeIndexes.getAddress();
+    }
+
+    /** Returns a table that no snapshot reads, so that its records are never copied on write. */
+    public static Table createDerivedTable(Store store, Layout layout, int maxRecordCount) {
+        return new Table(store, layout, maxRecordCount, true);
     }
 
     public long getRecord(int index) {
@@ -70,7 +82,9 @@ public final class Table {
             records.ensureUsed((indexLimit + 1L) << recordShift);
             record = getRecord(indexLimit++);
         }
-        prepareWrite(record);
+        if (!isDerived) {
+            prepareWrite(record);
+        }
         return record;
     }
 
@@ -92,7 +106,9 @@ public final class Table {
 
     /** Zeroes the record and makes it available to {@link #allocateRecord()}. */
     public void freeRecord(long record) {
-        prepareWrite(record);
+        if (!isDerived) {
+            prepareWrite(record);
+        }
         UnsafeApi.putLong(record + 8, 0);
         UnsafeApi.putLong(record + 16, 0);
         UnsafeApi.putLong(record + 24, 0);

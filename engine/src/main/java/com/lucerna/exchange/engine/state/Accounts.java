@@ -15,7 +15,6 @@ public final class Accounts {
     /** The result of {@link #findNextPositionMarketId} after the last position. */
     public static final int NO_MARKET = 0;
 
-    private static final int MAX_POSITION_COUNT = 1 << 28;
     private static final long DIRECTORY_BYTES = (EngineLimits.MAX_MARKET_ID + 1) * Integer.BYTES;
 
     public final Table table;
@@ -27,7 +26,7 @@ public final class Accounts {
 
     Accounts(Store store) {
         table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
-        positions = new Table(store, PositionRecord.LAYOUT, MAX_POSITION_COUNT);
+        positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
         directories = store.createRegion("position directory", (EngineLimits.MAX_ID + 1) * DIRECTORY_BYTES);
         directoriesAddress = directories.getAddress();
     }

@@ -84,7 +84,7 @@ public final class BookSide {
         if (levelId == NO_LEVEL || getRank(levelId) != rank) {
             return findFirstOrder(levelId);
         }
-        long order = LevelPages.QUEUE.findFirstAbove(orders, pages.getLevel(levelId), OrderRecord.PRIORITY, priority);
+        long order = pages.queueSeekIndex.findFirstAbove(levelId, pages.getLevel(levelId), priority);
         return order != NO_RECORD ? order : findFirstOrder(findNextLevelId(levelId));
     }
 
@@ -119,6 +119,7 @@ public final class BookSide {
         LevelPages.QUEUE.appendRecord(orders, level, order);
         LevelPages.TOTAL_LOTS.add(level, OrderRecord.getRemainingLots(order));
         OrderRecord.LEVEL.set(order, levelId);
+        pages.queueSeekIndex.addRecord(levelId, order);
         orderCount++;
     }
 
@@ -128,6 +129,7 @@ public final class BookSide {
         LevelPages.QUEUE.removeRecord(orders, level, order);
         LevelPages.TOTAL_LOTS.add(level, -OrderRecord.getRemainingLots(order));
         OrderRecord.LEVEL.set(order, NO_LEVEL);
+        pages.queueSeekIndex.removeRecord(levelId, order);
         orderCount--;
         if (LevelPages.QUEUE.head().get(level) == NO_INDEX) {
             closeLevel(levelId);

@@ -13,8 +13,18 @@ public final class EngineLimits {
     public static final int MAX_CLOSED_ORDERS = 1 << 20;
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
     public static final int MAX_SESSIONS_PER_KEY = 256;
+    public static final int MAX_KEYS = 1 << 20;
+    public static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
+
+    /** While this many results are stored in all, a session's window is {@link #REDUCED_WINDOW_SIZE}. */
+    public static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
+
+    public static final int REDUCED_WINDOW_SIZE = 32;
     public static final int MAX_TIERS = 8;
     public static final int MAX_PRICE_SOURCES = 16;
+
+    /** Only an account with a key gets position records: one for each market, and one for the timer of market 0. */
+    static final int MAX_POSITIONS = MAX_KEYS * (MAX_MARKET_ID + 1);
 
     private EngineLimits() {}
 }

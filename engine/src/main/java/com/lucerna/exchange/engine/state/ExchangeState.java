@@ -10,7 +10,12 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    private static final int MAX_TREE_NODE_COUNT = 1 << 29;
+    /** An expiry, a trigger and a voided side for each open order; the level pages; the two kinds of timer. */
+    private static final int MAX_TREE_NODE_COUNT = 3 * EngineLimits.MAX_OPEN_ORDERS
+            + EngineLimits.MAX_PRICE_LEVELS
+            + EngineLimits.MAX_POSITIONS
+            + EngineLimits.MAX_ID;
+
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
 
     public final Store store = new Store();
@@ -22,7 +27,7 @@ public final class ExchangeState {
 
     public final Accounts accounts = new Accounts(store);
     public final KnownOrders knownOrders = new KnownOrders(store);
-    public final OpenOrders openOrders = new OpenOrders(knownOrders, accounts, treeNodes);
+    public final OpenOrders openOrders = new OpenOrders(store, knownOrders, accounts, treeNodes);
     public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);

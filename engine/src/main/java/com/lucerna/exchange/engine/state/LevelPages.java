@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.ListSeekIndex;
 import com.lucerna.exchange.engine.memory.RecordList;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
@@ -32,7 +33,11 @@ final class LevelPages {
             OrderRecord.LEVEL_PREVIOUS,
             OrderRecord.LEVEL_NEXT);
 
-    private static final int MAX_PAGE_COUNT = (1 << 25) - 1;
+    /** A page is freed with its last level. */
+    private static final int MAX_PAGE_COUNT = EngineLimits.MAX_PRICE_LEVELS;
+
+    /** The list id is the level id. */
+    final ListSeekIndex queueSeekIndex;
 
     private final Table pages;
     private final Region levels;
@@ -41,8 +46,10 @@ final class LevelPages {
     private final long hashSeed;
     private long levelCount;
 
-    LevelPages(Store store) {
-        pages = new Table(store, PAGE, MAX_PAGE_COUNT);
+    LevelPages(Store store, Table orders) {
+        queueSeekIndex = new ListSeekIndex(
+                store, orders, QUEUE, OrderRecord.PRIORITY, OrderRecord.ORDER_ID, EngineLimits.MAX_OPEN_ORDERS);
+        pages = Table.createDerivedTable(store, PAGE, MAX_PAGE_COUNT);
         levels = store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES);
         levelsAddress = levels.getAddress();
         pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
@@ -82,6 +89,10 @@ final class LevelPages {
     void freePage(int pageIndex) {
         pageByKey.removeEntry(computeHash(KEY.get(getPage(pageIndex))), pageIndex);
         pages.freeRecord(getPage(pageIndex));
+    }
+
+    long getLevelCount() {
+        return levelCount;
     }
 
     void addToLevelCount(int delta) {

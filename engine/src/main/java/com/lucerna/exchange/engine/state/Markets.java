@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The listed markets, and the versions that tell when per-account caches are out of date. */
 public final class Markets {
-    private static final int MAX_QUEUE_ENTRY_COUNT = 1 << 28;
 
     public final Table table;
 
@@ -29,8 +28,8 @@ public final class Markets {
         this.orders = orders;
         this.treeNodes = treeNodes;
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
-        queueNodes = SortedIndex.createNodeTable(store, MAX_QUEUE_ENTRY_COUNT);
-        levelPages = new LevelPages(store);
+        queueNodes = SortedIndex.createNodeTable(store, EngineLimits.MAX_POSITIONS);
+        levelPages = new LevelPages(store, orders);
     }
 
     public @Nullable Market findMarket(int marketId) {
@@ -126,6 +125,12 @@ public final class Markets {
             orderCount += market.getBook(Sides.SELL).getOrderCount();
         }
         return orderCount;
+    }
+
+    /** Returns whether an order at this price would need a new level while the books have no room for one. */
+    public boolean exceedsLevelLimit(BookSide book, int priceTicks) {
+        return levelPages.getLevelCount() >= EngineLimits.MAX_PRICE_LEVELS
+                && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
     }
 
     /** Prefetches a level of any book. */

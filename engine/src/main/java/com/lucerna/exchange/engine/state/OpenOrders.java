@@ -4,7 +4,9 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.memory.ListSeekIndex;
 import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 
@@ -20,14 +22,24 @@ public final class OpenOrders {
     /** The key is (account id, 2 * market id + side), and the value the position. */
     private final SortedIndex voidedSides;
 
+    /** The list id is the address of the side block. */
+    private final ListSeekIndex sideSeekIndex;
+
     private int openCount;
 
-    OpenOrders(KnownOrders knownOrders, Accounts accounts, Table treeNodes) {
+    OpenOrders(Store store, KnownOrders knownOrders, Accounts accounts, Table treeNodes) {
         this.knownOrders = knownOrders;
         this.accounts = accounts;
         orders = knownOrders.table;
         orderByExpiry = new SortedIndex(treeNodes);
         voidedSides = new SortedIndex(treeNodes);
+        sideSeekIndex = new ListSeekIndex(
+                store,
+                orders,
+                PositionRecord.ORDERS,
+                OrderRecord.ORDER_ID,
+                OrderRecord.ORDER_ID,
+                EngineLimits.MAX_OPEN_ORDERS);
     }
 
     public int getOpenCount() {
@@ -36,6 +48,12 @@ public final class OpenOrders {
 
     public long getPosition(long order) {
         return accounts.positions.getRecord(OrderRecord.POSITION.get(order));
+    }
+
+    /** Returns the first open order of a position's side with an id above {@code orderId}, or no record. */
+    public long findOrderAfter(long position, int side, long orderId) {
+        long sideBlock = PositionRecord.getSideBlock(position, side);
+        return sideSeekIndex.findFirstAbove(sideBlock, sideBlock, orderId);
     }
 
     /** Returns whether a mass cancel has covered an open order. */
@@ -86,6 +104,7 @@ public final class OpenOrders {
         knownOrders.indexOrder(order);
         long sideBlock = getSideBlock(order);
         PositionRecord.ORDERS.appendRecord(orders, sideBlock, order);
+        sideSeekIndex.addRecord(sideBlock, order);
         PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, isVoided(order) ? 0 : 1);
         AccountRecord.OPEN_ORDER_COUNT.add(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), 1);
         openCount++;
@@ -219,6 +238,7 @@ public final class OpenOrders {
         }
         long sideBlock = getSideBlock(order);
         PositionRecord.ORDERS.removeRecord(orders, sideBlock, order);
+        sideSeekIndex.removeRecord(sideBlock, order);
         AccountRecord.OPEN_ORDER_COUNT.add(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), -1);
         openCount--;
         if (isVoided(order)) {

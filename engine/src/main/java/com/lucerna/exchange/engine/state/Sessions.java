@@ -5,10 +5,14 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.Limits;
 
 /** API keys, their sessions, and each session's stored results. */
 public final class Sessions {
-    private static final int MAX_RESULT_COUNT = 1 << 28;
+    /** Results beyond the reduced windows are added only below the reduction count, and one frame at a time. */
+    private static final int MAX_RESULT_COUNT = EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
+            + Limits.MAX_COMMANDS_PER_FRAME
+            + EngineLimits.MAX_ID * EngineLimits.REDUCED_WINDOW_SIZE;
 
     public final Table keys;
     public final Table table;
@@ -40,6 +44,17 @@ public final class Sessions {
         KeyRecord.SCOPES.set(key, scopes);
         keyCount++;
         return key;
+    }
+
+    public int getKeyCount() {
+        return keyCount;
+    }
+
+    /** Returns how many results a session may hold after a frame with new commands. */
+    public int getWindowSize() {
+        return results.getRecordCount() < EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
+                ? Limits.SESSION_WINDOW_SIZE
+                : EngineLimits.REDUCED_WINDOW_SIZE;
     }
 
     public int getMaxKeyId() {

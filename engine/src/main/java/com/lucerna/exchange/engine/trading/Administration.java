@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
@@ -145,6 +146,9 @@ final class Administration {
         }
         if (!state.accounts.hasAccount(command.accountId())) {
             return ResultCode.UNKNOWN_ACCOUNT;
+        }
+        if (state.sessions.getKeyCount() >= EngineLimits.MAX_KEYS) {
+            return ResultCode.LIMIT_EXCEEDED;
         }
         state.sessions.createKey(
                 command.keyId(), command.accountId(), command.scopes().getRaw());

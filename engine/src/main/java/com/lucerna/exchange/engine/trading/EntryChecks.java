@@ -39,6 +39,10 @@ final class EntryChecks {
         if (code != ResultCode.OK) {
             return code;
         }
+        if (state.markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
+                && OrderRecord.canRest(request.attributes)) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
         if (request.hasAttribute(OrderRecord.POST_ONLY)
                 && market.getBook(Sides.getOpposite(side)).isReachedBy(request.priceTicks)) {
             return ResultCode.POST_ONLY_WOULD_CROSS;

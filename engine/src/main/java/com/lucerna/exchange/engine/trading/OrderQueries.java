@@ -102,8 +102,7 @@ final class OrderQueries {
                 && OrderRecord.getSide(anchor) == side;
         long order = isAnchorInList
                 ? PositionRecord.ORDERS.findNext(orders, anchor)
-                : PositionRecord.ORDERS.findFirstAbove(
-                        orders, PositionRecord.getSideBlock(position, side), OrderRecord.ORDER_ID, afterOrderId);
+                : state.openOrders.findOrderAfter(position, side, afterOrderId);
         for (; order != NO_RECORD && rowCount < rowLimit; order = PositionRecord.ORDERS.findNext(orders, order)) {
             rowOrders[rowCount++] = order;
         }

@@ -96,9 +96,10 @@ final class RequestSequencer {
             return IgnoreReason.OUT_OF_ORDER;
         }
         int newCount = Math.clamp(firstSequence + commandCount - 1 - lastSequence, 0, commandCount);
-        int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - Limits.SESSION_WINDOW_SIZE;
-        boolean hasRoom =
-                excessCount <= 0 || sessions.hasResultsUpTo(session, getConfirmedSequence(frame, session), excessCount);
+        int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - sessions.getWindowSize();
+        boolean hasRoom = excessCount <= 0
+                || newCount == 0
+                || sessions.hasResultsUpTo(session, getConfirmedSequence(frame, session), excessCount);
         return hasRoom ? null : IgnoreReason.WINDOW_FULL;
     }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -73,6 +74,37 @@ class IndexesTest {
         assertThat(foundValues.stream().sorted().toList())
                 .isEqualTo(liveValues.stream().sorted().toList());
         assertThat(index.getLiveBytes()).isEqualTo(8L * liveValues.size());
+    }
+
+    @Test
+    void seekIndexFindsTheSuccessorOfAnyKeyInItsOwnList() {
+        Layout layout = new Layout("element", 32);
+        Field.Int64 key = layout.addInt64("key");
+        RecordList list = new RecordList(
+                layout.addInt32("head"), layout.addInt32("tail"), layout.addInt32("previous"), layout.addInt32("next"));
+        Table table = new Table(store, layout, 1 << 17);
+        ListSeekIndex index = new ListSeekIndex(store, table, list, key, key, 1 << 17);
+        long[] owners = {table.allocateRecord(), table.allocateRecord(), table.allocateRecord()};
+        List<TreeMap<Long, Long>> expectedLists = List.of(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        for (long nextKey = 1; nextKey <= 100_000; nextKey++) {
+            int listId = random.nextInt(owners.length);
+            TreeMap<Long, Long> expected = expectedLists.get(listId);
+            long record = table.allocateRecord();
+            key.set(record, nextKey);
+            list.appendRecord(table, owners[listId], record);
+            index.addRecord(listId, record);
+            expected.put(nextKey, record);
+            if (random.nextBoolean()) {
+                long removed = Objects.requireNonNull(expected.remove(expected.ceilingKey(random.nextLong(nextKey))));
+                list.removeRecord(table, owners[listId], removed);
+                index.removeRecord(listId, removed);
+                table.freeRecord(removed);
+            }
+            long searchKey = random.nextLong(-1, nextKey + 2);
+            Map.Entry<Long, Long> successor = expected.higherEntry(searchKey);
+            assertThat(index.findFirstAbove(listId, owners[listId], searchKey))
+                    .isEqualTo(successor == null ? Table.NO_RECORD : successor.getValue());
+        }
     }
 
     @Test

@@ -120,9 +120,10 @@ final class Administration {
         checkRange(command.keyId(), 1, ExchangeState.MAX_ID);
         require(!command.scopes().isEmpty(), ResultCode.INVALID_PARAMETER);
         require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
-        state.keys.put(
-                command.keyId(), new ExchangeState.Key(command.keyId(), state.getAccount(command.accountId()), (byte)
-                        command.scopes().getRaw()));
+        Account account = state.getAccount(command.accountId());
+        require(state.keys.size() < ExchangeState.MAX_KEYS, ResultCode.LIMIT_EXCEEDED);
+        state.keys.put(command.keyId(), new ExchangeState.Key(command.keyId(), account, (byte)
+                command.scopes().getRaw()));
     }
 
     private void revokeKey(int senderKeyId, int keyId) {

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 /** All state of the naive engine. */
 final class ExchangeState {
     static final int MAX_ID = (1 << 22) - 1;
+    static final int MAX_KEYS = 1 << 20;
     static final long BALANCE_LIMIT = 1L << 59;
 
     /** An API key. {@code scopes} holds the raw bits of the {@code Scopes} set. */

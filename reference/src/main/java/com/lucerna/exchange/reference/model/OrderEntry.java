@@ -20,6 +20,7 @@ import java.util.Optional;
 /** Validates and runs the commands that place, amend and cancel orders, and fires triggers. */
 final class OrderEntry {
     private static final int MAX_OPEN_ORDERS = 1 << 28;
+    private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
     private static final int MAX_RESTING_REDUCE_ONLY_ORDERS = 32;
     private static final int TRIGGER_BUDGET = 2048;
     private static final int TRIGGER_COST = 16;
@@ -147,6 +148,7 @@ final class OrderEntry {
                     exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots,
                     ResultCode.LIMIT_EXCEEDED);
         }
+        require(!order.canRest() || hasRoomForLevel(order, priceTicks), ResultCode.LIMIT_EXCEEDED);
         if (order.isPostOnly || market.mode == MarketMode.POST_ONLY) {
             require(
                     market.findReachedOrders(order.side, priceTicks).findAny().isEmpty(),
@@ -160,6 +162,17 @@ final class OrderEntry {
                             || account.computeEquity() >= Math.addExact(account.computeInitialMargin(), addedMargin),
                     ResultCode.INSUFFICIENT_MARGIN);
         }
+    }
+
+    private boolean hasRoomForLevel(Order order, long priceTicks) {
+        return state.openOrders.size() < MAX_PRICE_LEVELS
+                || order.market.computeLevels(order.side).containsKey(priceTicks)
+                || state.markets.values().stream()
+                                .mapToLong(market -> (long)
+                                                market.computeLevels(Side.BUY).size()
+                                        + market.computeLevels(Side.SELL).size())
+                                .sum()
+                        < MAX_PRICE_LEVELS;
     }
 
     private Order selectOrder(Account account, long orderId, String clientOrderId) {

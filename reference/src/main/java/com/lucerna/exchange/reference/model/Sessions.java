@@ -23,6 +23,8 @@ import java.util.stream.LongStream;
 /** Logins, disconnects, and the exactly-once execution of requests. */
 final class Sessions {
     private static final int MAX_SESSIONS_PER_KEY = 256;
+    private static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
+    private static final int REDUCED_WINDOW_SIZE = 32;
 
     /** Executes one command of a session's key. */
     interface CommandHandler {
@@ -171,7 +173,10 @@ final class Sessions {
         long newCount = LongStream.range(firstSequence, firstSequence + commands.size())
                 .filter(sequence -> sequence > session.lastSequence)
                 .count();
-        if (session.results.tailMap(confirmedSequence, false).size() + newCount > Limits.SESSION_WINDOW_SIZE) {
+        long storedCount =
+                state.sessions.stream().mapToLong(other -> other.results.size()).sum();
+        int windowSize = storedCount < WINDOW_REDUCTION_RESULT_COUNT ? Limits.SESSION_WINDOW_SIZE : REDUCED_WINDOW_SIZE;
+        if (newCount > 0 && session.results.tailMap(confirmedSequence, false).size() + newCount > windowSize) {
             ignoreRequests(shardId, input, IgnoreReason.WINDOW_FULL);
             return;
         }

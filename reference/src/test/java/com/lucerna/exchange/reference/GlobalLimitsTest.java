@@ -1,0 +1,130 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.IgnoreReason;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/**
+ * The exchange-wide limits that bound the engine's tables, on the production engine alone. Two tests need 9 GiB and a
+ * minute, so they run only with {@code -Dlucerna.fullSize=true}.
+ */
+final class GlobalLimitsTest {
+    private static final int ACCOUNT_ID = 2;
+    private static final int FRAME_SIZE = Limits.MAX_COMMANDS_PER_FRAME;
+    private static final int MAX_KEYS = 1 << 20;
+    private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
+    private static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
+
+    private final ProductionExecutor executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+    private final ExchangeDriver driver = new ExchangeDriver(executor);
+
+    @AfterEach
+    void closeDriver() {
+        driver.close();
+    }
+
+    @Test
+    void refusesAKeyBeyondTheLimitAfterARestore() {
+        for (int firstId = 2; firstId <= MAX_KEYS; firstId += 1000) {
+            driver.administerExchange(IntStream.rangeClosed(firstId, Math.min(MAX_KEYS, firstId + 999))
+                    .mapToObj(keyId -> Commands.encodeIssueKey(keyId, 1, 1))
+                    .toArray(EncodedMessage[]::new));
+        }
+        executor.restoreFromSnapshot();
+
+        assertThatThrownBy(() -> driver.administerExchange(Commands.encodeIssueKey(MAX_KEYS + 1, 1, 1)))
+                .hasMessageContaining("LIMIT_EXCEEDED");
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
+    void refusesANewPriceLevelBeyondTheLimit() {
+        driver.createTrader(ACCOUNT_ID, 1L << 58);
+        var market = new MarketParameters(1);
+        market.tickSizeNanos = 1_000;
+        market.maxPositionLots = 1 << 26;
+        driver.administerExchange(market.encodeCommand(), Commands.encodeSetAccount(ACCOUNT_ID, 1 << 26, 0));
+        driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 1L << 26)));
+        for (int firstTicks = 1; firstTicks <= MAX_PRICE_LEVELS; firstTicks += FRAME_SIZE) {
+            executeUnobserved(driver.encodeNextRequests(
+                    ACCOUNT_ID,
+                    IntStream.rangeClosed(firstTicks, Math.min(MAX_PRICE_LEVELS, firstTicks + FRAME_SIZE - 1))
+                            .mapToObj(GlobalLimitsTest::encodeBid)
+                            .toList()));
+        }
+        int unusedTicks = MAX_PRICE_LEVELS + 1;
+
+        assertThat(executor.getEngine().getRestingOrderCount()).isEqualTo(MAX_PRICE_LEVELS);
+        assertThat(sendCommand(encodeBid(unusedTicks))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendCommand(encodeBid(5))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(Commands.encodeAmend(5, "", 0, unusedTicks))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendCommand(Commands.encodeCancel(6, ""))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(encodeBid(unusedTicks))).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
+    void reducesTheWindowWhileTooManyResultsAreStored() {
+        driver.createTrader(ACCOUNT_ID, 1);
+        EncodedMessage command = Commands.encodeWithdraw(0);
+        byte[] frame = EncodedMessage.joinList(Collections.nCopies(FRAME_SIZE, command));
+        for (int index = 0; index < WINDOW_REDUCTION_RESULT_COUNT / Limits.SESSION_WINDOW_SIZE; index++) {
+            int keyId = ACCOUNT_ID + 1 + index;
+            driver.administerExchange(Commands.encodeIssueKey(keyId, ACCOUNT_ID, ExchangeDriver.TRADER_SCOPES));
+            LoginOutputDecoder login = driver.logInKey(keyId, false);
+            executeUnobserved(IntStream.range(0, Limits.SESSION_WINDOW_SIZE / FRAME_SIZE)
+                    .mapToObj(frameIndex -> Inputs.encodeRequests(
+                            login.sessionId(),
+                            login.connectionId(),
+                            frame,
+                            input -> input.firstSequence(1L + (long) FRAME_SIZE * frameIndex)
+                                    .unconfirmedCount(FRAME_SIZE * frameIndex)))
+                    .toArray(EncodedMessage[]::new));
+        }
+        List<Output> refused =
+                driver.executeInputs(driver.encodeRequests(ACCOUNT_ID, 1, Collections.nCopies(33, command)));
+        List<Output> accepted =
+                driver.executeInputs(driver.encodeRequests(ACCOUNT_ID, 1, Collections.nCopies(32, command)));
+
+        assertThat(Output.selectMessages(refused, RequestsIgnoredOutputDecoder.class))
+                .extracting(RequestsIgnoredOutputDecoder::reason)
+                .containsExactly(IgnoreReason.WINDOW_FULL);
+        assertThat(Output.selectMessages(accepted, ResultDecoder.class)).hasSize(32);
+    }
+
+    private ResultCode sendCommand(EncodedMessage command) {
+        return driver.sendCommand(ACCOUNT_ID, command).code();
+    }
+
+    /** Bypasses the driver, which would decode and keep every output. */
+    private void executeUnobserved(EncodedMessage... inputs) {
+        executor.executeBatch(1, driver.getTimeMs(), EncodedMessage.joinList(List.of(inputs)));
+    }
+
+    private static EncodedMessage encodeBid(int priceTicks) {
+        return new OrderRequest(1, Side.BUY, 1, priceTicks).encodeCommand();
+    }
+}
