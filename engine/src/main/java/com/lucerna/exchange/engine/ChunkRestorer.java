@@ -40,6 +40,11 @@ final class ChunkRestorer implements EngineRestorer {
     }
 
     @Override
+    public int maintainMemory() {
+        return state.store.populateAhead();
+    }
+
+    @Override
     public void close() {
         if (isOpen) {
             isOpen = false;

@@ -28,6 +28,14 @@ public interface Engine extends AutoCloseable {
     void execute(long position, long timeMs, DirectBuffer inputs, int offset, int length, OutputBuffer output);
 
     /**
+     * Loads into the processor's cache what the next batches will touch. It changes no state, and calling it is optional.
+     * The cache misses of one call overlap, so it speeds up a backlog of small batches.
+     *
+     * @param inputs holds the concatenated message lists of those batches; about 128 commands are best
+     */
+    default void prefetchBatches(DirectBuffer inputs, int offset, int length) {}
+
+    /**
      * Answers the query message of {@code length} bytes at {@code offset} on behalf of {@code accountId}. It changes no
      * replicated state. A malformed query gets an error reply.
      *

@@ -18,6 +18,14 @@ public interface EngineRestorer extends AutoCloseable {
      */
     Engine finishRestore();
 
+    /**
+     * Like {@link Engine#maintainMemory()}, but any number of threads may call it at once. Page faults can take more time
+     * than all other work of a restore.
+     */
+    default int maintainMemory() {
+        return 0;
+    }
+
     /** Frees the memory, unless {@link #finishRestore()} has returned the engine. */
     @Override
     void close();

@@ -32,6 +32,12 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public void prefetchBatches(DirectBuffer inputs, int offset, int length) {
+        checkOpen();
+        batchExecutor.prefetchBatches(inputs, offset, length);
+    }
+
+    @Override
     public int query(
             int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset) {
         checkOpen();

@@ -264,6 +264,9 @@ final class WarmUpHistory {
     private void executeBatch() {
         output.clear();
         timeMs += drawBelow(30);
+        if (position % 4 == 0) {
+            engine.prefetchBatches(inputs.getBuffer(), 0, inputs.getLength());
+        }
         engine.execute(++position, timeMs, inputs.getBuffer(), 0, inputs.getLength(), output);
         inputs.clear();
         inputs.end(inputs.begin(new SourceInputEncoder()));

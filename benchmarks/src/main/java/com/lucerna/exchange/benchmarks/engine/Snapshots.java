@@ -15,6 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes, hashes and restores states in memory. Each method closes the view and fails unless the audit passes. */
 final class Snapshots {
+    private static final int RESTORE_MAINTAINER_COUNT = 3;
+
     private Snapshots() {}
 
     static List<byte[]> encodeChunks(FrozenState state) {
@@ -32,7 +34,10 @@ final class Snapshots {
 
     static Engine restoreEngine(List<byte[]> chunks, int rulesVersion) {
         try (EngineRestorer restorer = Engines.startRestore(ExchangeDriver.VERIFIER, rulesVersion)) {
-            chunks.forEach(chunk -> restorer.addChunk(new UnsafeBuffer(chunk), 0, chunk.length));
+            MemoryMaintainer.runMaintained(
+                    restorer::maintainMemory,
+                    RESTORE_MAINTAINER_COUNT,
+                    () -> chunks.forEach(chunk -> restorer.addChunk(new UnsafeBuffer(chunk), 0, chunk.length)));
             return restorer.finishRestore();
         }
     }

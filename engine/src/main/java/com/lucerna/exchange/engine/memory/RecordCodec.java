@@ -14,6 +14,10 @@ public final class RecordCodec {
     public static final long MALFORMED = -1;
 
     private static final int BYTE_STRING = 0;
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
+    /** The bits of a value that 8 bytes of a varint hold. */
+    private static final int WORD_VALUE_BITS = 56;
 
     private final List<Field> fields;
     private final int[] offsets;
@@ -46,10 +50,7 @@ public final class RecordCodec {
             }
             long value = readInteger(address, widths[i]);
             long zigzag = value << 1 ^ value >> 63;
-            for (; (zigzag & ~0x7FL) != 0; zigzag >>>= 7) {
-                UnsafeApi.putByte(cursor++, (byte) (zigzag | 0x80));
-            }
-            UnsafeApi.putByte(cursor++, (byte) zigzag);
+            cursor = encodeVarint(zigzag, cursor);
         }
         return cursor;
     }
@@ -69,8 +70,15 @@ public final class RecordCodec {
                 }
                 continue;
             }
-            long zigzag = nextByte & 0x7F;
-            for (int shift = 7; nextByte < 0 && shift < Long.SIZE; shift += 7) {
+            long zigzag = nextByte;
+            if (nextByte < 0) {
+                long word = UnsafeApi.getLong(cursor - 1);
+                long endBits = ~word & CONTINUATION_BITS;
+                zigzag = packSeptets(word & (endBits ^ (endBits - 1)));
+                cursor += Math.min(Long.numberOfTrailingZeros(endBits), Long.SIZE - 1) >>> 3;
+                nextByte = endBits == 0 ? -1 : 0;
+            }
+            for (int shift = WORD_VALUE_BITS; nextByte < 0 && shift < Long.SIZE; shift += 7) {
                 nextByte = UnsafeApi.getByte(cursor++);
                 zigzag |= (nextByte & 0x7FL) << shift;
             }
@@ -116,6 +124,32 @@ public final class RecordCodec {
             default -> UnsafeApi.putByte(address, (byte) value);
         }
         return readInteger(address, width) == value;
+    }
+
+    /** Returns the address after the varint. It may overwrite up to 7 bytes beyond that. */
+    private static long encodeVarint(long value, long target) {
+        if (value >>> WORD_VALUE_BITS != 0) {
+            UnsafeApi.putLong(target, spreadSeptets(value) | CONTINUATION_BITS);
+            return encodeVarint(value >>> WORD_VALUE_BITS, target + Long.BYTES);
+        }
+        long word = spreadSeptets(value);
+        int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
+        UnsafeApi.putLong(target, word | (CONTINUATION_BITS & ((1L << lastByteShift) - 1)));
+        return target + (lastByteShift >>> 3) + 1;
+    }
+
+    /** Moves each 7 of the low 56 bits into a byte of their own. */
+    private static long spreadSeptets(long value) {
+        long halves = (value & 0xFFFFFFFL) | (value & 0xFFFFFFF0000000L) << 4;
+        long quarters = (halves & 0x00003FFF00003FFFL) | (halves & 0x0FFFC0000FFFC000L) << 2;
+        return (quarters & 0x007F007F007F007FL) | (quarters & 0x3F803F803F803F80L) << 1;
+    }
+
+    /** The inverse of {@link #spreadSeptets}; it ignores the top bit of each byte. */
+    private static long packSeptets(long word) {
+        long quarters = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+        long halves = (quarters & 0x00003FFF00003FFFL) | (quarters & 0x3FFF00003FFF0000L) >>> 2;
+        return (halves & 0xFFFFFFFL) | (halves & 0x0FFFFFFF00000000L) >>> 4;
     }
 
     private static long encodeBytes(long address, int maxLength, long target) {

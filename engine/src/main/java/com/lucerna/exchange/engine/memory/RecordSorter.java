@@ -10,7 +10,7 @@ import org.agrona.UnsafeApi;
  * Lists a table's indexes by ascending key, with an off-heap radix sort. A key and its index share one 64-bit word, so
  * keys that span more than the remaining bits are sorted in several windows, with one scan of the table for each.
  */
-public final class RecordSorter implements AutoCloseable {
+public final class RecordSorter {
     /** The key of a record to leave out. Other keys are non-negative; equal keys are listed by index. */
     public static final long NO_KEY = -1;
 
@@ -20,7 +20,7 @@ public final class RecordSorter implements AutoCloseable {
     private final int indexLimit;
     private final int indexBits;
     private final IntToLongFunction keyByIndex;
-    private final Region scratch;
+
     private final int[] digitOffsets = new int[DIGIT_MASK + 1];
     private long entriesAddress;
     private long spareAddress;
@@ -28,14 +28,19 @@ public final class RecordSorter implements AutoCloseable {
     private int entryCount;
     private int cursor;
 
-    /** Prepares to list the indexes from 1 to {@code indexLimit - 1}. */
-    public RecordSorter(int indexLimit, IntToLongFunction keyByIndex) {
+    /** Prepares to list the indexes from 1 to {@code indexLimit - 1}. It invalidates the store's previous sorter. */
+    public RecordSorter(Store store, int indexLimit, IntToLongFunction keyByIndex) {
         this.indexLimit = indexLimit;
         this.keyByIndex = keyByIndex;
         indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(indexLimit);
-        scratch = new Region("sort buffer", 2L * indexLimit * Long.BYTES);
-        entriesAddress = scratch.getAddress();
+        reserveBuffer(store, indexLimit);
+        entriesAddress = store.getSortBuffer().getAddress();
         spareAddress = entriesAddress + (long) indexLimit * Long.BYTES;
+    }
+
+    /** Lets {@link Store#populateAhead()} fault in the space for a later sort. */
+    public static void reserveBuffer(Store store, int indexLimit) {
+        store.getSortBuffer().ensureUsed(2L * indexLimit * Long.BYTES);
     }
 
     /** Returns the next index, or {@link Table#NO_INDEX} after the last. */
@@ -105,10 +110,5 @@ public final class RecordSorter implements AutoCloseable {
 
     private long getEntry(int position) {
         return UnsafeApi.getLong(entriesAddress + (long) position * Long.BYTES);
-    }
-
-    @Override
-    public void close() {
-        scratch.close();
     }
 }

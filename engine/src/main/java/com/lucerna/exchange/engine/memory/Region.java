@@ -22,7 +22,7 @@ public final class Region implements AutoCloseable {
     private final long mappingBytes;
     private final long address;
     private final AtomicLong usedBytes = new AtomicLong();
-    private long populatedBytes;
+    private final AtomicLong populatedBytes = new AtomicLong();
 
     public Region(String name, long capacityBytes) {
         this.name = name;
@@ -60,18 +60,23 @@ public final class Region implements AutoCloseable {
         return address + offset;
     }
 
-    /** Faults in at most one huge page beyond the used part, or below {@code minBytes}; returns whether it did. */
+    /**
+     * Faults in at most one huge page beyond the used part, or below {@code minBytes}; returns whether it did. Concurrent
+     * callers get different pages.
+     */
     boolean populateAhead(long minBytes) {
         long used = getUsedBytes();
         long headroom = Math.clamp(4 * used, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
         long target = Math.min(Math.max(used + headroom, minBytes), capacityBytes) & -PAGE_BYTES;
-        populatedBytes = Math.max(populatedBytes, (used - MAX_BACKLOG_BYTES) & -PAGE_BYTES);
-        if (populatedBytes >= target - headroom / 4) {
+        long claimed = populatedBytes.get();
+        long start = Math.max(claimed, (used - MAX_BACKLOG_BYTES) & -PAGE_BYTES);
+        if (start >= target - headroom / 4) {
             return false;
         }
-        long length = Math.min(target - populatedBytes, HUGE_PAGE_BYTES);
-        VirtualMemory.populateRange(address + populatedBytes, length);
-        populatedBytes += length;
+        long end = Math.min(target, BitUtil.align(address + start + 1, HUGE_PAGE_BYTES) - address);
+        if (populatedBytes.compareAndSet(claimed, end)) {
+            VirtualMemory.populateRange(address + start, end - start);
+        }
         return true;
     }
 

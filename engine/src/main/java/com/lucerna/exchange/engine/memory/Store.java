@@ -22,11 +22,14 @@ public final class Store {
     }
 
     private static final long POOL_CAPACITY_BYTES = 100L << 30;
+    private static final long SORT_BUFFER_CAPACITY_BYTES = 8L << 30;
+
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
     private static final int POOL_RESERVE_DIVISOR = 16;
 
     private final List<Region> regions = new ArrayList<>();
     private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
+    private final Region sortBuffer = createRegion("sort buffer", SORT_BUFFER_CAPACITY_BYTES);
     private final long poolAddress = pool.getAddress();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile boolean isViewOpen;
@@ -50,6 +53,14 @@ public final class Store {
      */
     public long getHashSeed() {
         return HashIndex.mixKey(poolAddress, 0x9E3779B97F4A7C15L);
+    }
+
+    /**
+     * Returns scratch space for the restore, and later for the open view. It stays mapped, because faulting it in again
+     * costs more than the sort.
+     */
+    Region getSortBuffer() {
+        return sortBuffer;
     }
 
     /** Checks that the pool holds a copy of every record of one more table, which is the most that one freeze makes. */
@@ -120,7 +131,7 @@ public final class Store {
         }
     }
 
-    /** Faults in memory ahead of use, and returns the number of regions that needed it. One thread at a time. */
+    /** Faults in memory ahead of use, and returns the number of regions that needed it. Any threads may call it. */
     public int populateAhead() {
         if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
             return 0;

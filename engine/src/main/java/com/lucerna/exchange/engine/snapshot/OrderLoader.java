@@ -8,14 +8,16 @@ import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ConditionRecord;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 
 /** Restores orders. They are handled in groups, so that the cache misses of a group overlap. */
 final class OrderLoader {
-    private static final int GROUP_SIZE = 64;
+    private static final int GROUP_SIZE = 128;
 
     private final ExchangeState state;
     private final Table orders;
@@ -23,7 +25,7 @@ final class OrderLoader {
     private final ChunkBuffer buffer;
     private final Prefetcher prefetcher = new Prefetcher();
     private final long[] group = new long[GROUP_SIZE];
-    private final int[] levelIds = new int[GROUP_SIZE];
+    private final long[] firstKeyByMarketId = new long[EngineLimits.MAX_MARKET_ID + 1];
     private long lastOpenOrderId;
 
     OrderLoader(ExchangeState state, ChunkBuffer buffer) {
@@ -35,6 +37,8 @@ final class OrderLoader {
 
     /** Decodes orders that arrive by ascending id, which is also the order of each position's lists. */
     void loadOpenOrders(int recordCount) {
+        RecordSorter.reserveBuffer(state.store, orders.getIndexLimit());
+        state.knownOrders.orderById.reserveBuckets(orders.getRecordCount() + recordCount);
         for (int loadedCount = 0; loadedCount < recordCount; loadedCount += GROUP_SIZE) {
             int groupSize = Math.min(GROUP_SIZE, recordCount - loadedCount);
             for (int i = 0; i < groupSize; i++) {
@@ -43,36 +47,60 @@ final class OrderLoader {
                 buffer.checkField(orderId > lastOpenOrderId && OrderRecord.isOpen(group[i]), "orderId", orderId);
                 lastOpenOrderId = orderId;
             }
-            for (int i = 0; i < groupSize; i++) {
-                int accountId = OrderRecord.ACCOUNT_ID.get(group[i]);
-                prefetcher.touchLine(accounts.getDirectorySlot(accountId, OrderRecord.MARKET_ID.get(group[i])));
-                if (OrderRecord.hasAttribute(group[i], OrderRecord.HAS_CLIENT_ORDER_ID)) {
+            linkGroup(groupSize);
+        }
+    }
+
+    /** Indexes the open orders after the last one, when the id index has its final size and splits no bucket. */
+    void indexOpenOrders() {
+        for (int firstIndex = 1; firstIndex < orders.getIndexLimit(); firstIndex += GROUP_SIZE) {
+            int endIndex = Math.min(firstIndex + GROUP_SIZE, orders.getIndexLimit());
+            for (int index = firstIndex; index < endIndex; index++) {
+                long order = orders.getRecord(index);
+                if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
                     prefetcher.touchLine(state.knownOrders.getClientIdSlot(
-                            accountId, OrderRecord.CLIENT_ORDER_ID.getAddress(group[i])));
+                            OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
                 }
             }
-            for (int i = 0; i < groupSize; i++) {
-                long position = accounts.claimPosition(
-                        OrderRecord.ACCOUNT_ID.get(group[i]), OrderRecord.MARKET_ID.get(group[i]));
-                OrderRecord.POSITION.set(group[i], accounts.positions.getIndex(position));
-                Prefetcher.touchRecord(position);
+            for (int index = firstIndex; index < endIndex; index++) {
+                state.knownOrders.indexOrder(orders.getRecord(index));
             }
-            for (int i = 0; i < groupSize; i++) {
-                long sideBlock = PositionRecord.getSideBlock(
-                        state.openOrders.getPosition(group[i]), OrderRecord.getSide(group[i]));
-                Prefetcher.touchRecord(
-                        orders.getRecord(PositionRecord.ORDERS.tail().get(sideBlock)));
-            }
-            for (int i = 0; i < groupSize; i++) {
-                state.openOrders.linkOrder(group[i]);
+        }
+    }
+
+    private void linkGroup(int groupSize) {
+        for (int i = 0; i < groupSize; i++) {
+            int accountId = OrderRecord.ACCOUNT_ID.get(group[i]);
+            Prefetcher.touchRecord(accounts.getAccount(accountId));
+            prefetcher.touchLine(accounts.getDirectorySlot(accountId, OrderRecord.MARKET_ID.get(group[i])));
+        }
+        for (int i = 0; i < groupSize; i++) {
+            int accountId = OrderRecord.ACCOUNT_ID.get(group[i]);
+            buffer.checkField(accounts.hasAccount(accountId), "accountId", accountId);
+            long position = accounts.claimPosition(accountId, OrderRecord.MARKET_ID.get(group[i]));
+            OrderRecord.POSITION.set(group[i], accounts.positions.getIndex(position));
+            Prefetcher.touchRecord(position);
+        }
+        for (int i = 0; i < groupSize; i++) {
+            long sideBlock =
+                    PositionRecord.getSideBlock(state.openOrders.getPosition(group[i]), OrderRecord.getSide(group[i]));
+            Prefetcher.touchRecord(orders.getRecord(PositionRecord.ORDERS.tail().get(sideBlock)));
+        }
+        for (int i = 0; i < groupSize; i++) {
+            state.openOrders.linkOrder(group[i]);
+            // A reduce-only order gets a condition record here, so it has to wait for the encoded conditions.
+            if (OrderRecord.getStatus(group[i]) == OrderRecord.STATUS_OPEN
+                    && !OrderRecord.hasAttribute(group[i], OrderRecord.REDUCE_ONLY)) {
+                state.openOrders.addToPosition(group[i]);
             }
         }
     }
 
     void loadClosedOrder() {
         long order = decodeOrder();
-        boolean isValid =
-                !OrderRecord.isOpen(order) && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
+        boolean isValid = accounts.hasAccount(OrderRecord.ACCOUNT_ID.get(order))
+                && !OrderRecord.isOpen(order)
+                && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
         buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
         state.knownOrders.indexOrder(order);
         state.knownOrders.retainClosedOrder(order);
@@ -88,48 +116,45 @@ final class OrderLoader {
         }
     }
 
-    /** Adds the resting orders to their levels, by ascending priority. */
+    /** Adds the resting orders to their levels by (market, priority), so that one market's levels stay in the cache. */
     void buildBooks() {
-        try (RecordSorter sorter = new RecordSorter(orders.getIndexLimit(), this::getPriorityKey)) {
-            int groupSize;
-            do {
-                groupSize = 0;
-                for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
-                    group[groupSize++] = orders.getRecord(index);
-                    Prefetcher.touchRecord(orders.getRecord(index));
-                }
-                addGroupToBooks(groupSize);
-            } while (groupSize == GROUP_SIZE);
+        long firstKey = 0;
+        for (Market market : state.markets.getListedMarkets()) {
+            firstKeyByMarketId[market.id] = firstKey;
+            firstKey += MarketRecord.SEQUENCE.get(market.record) + 1;
+        }
+        RecordSorter sorter = new RecordSorter(state.store, orders.getIndexLimit(), this::getBookKey);
+        int groupSize;
+        do {
+            groupSize = 0;
+            for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
+                group[groupSize++] = orders.getRecord(index);
+                Prefetcher.touchRecord(orders.getRecord(index));
+            }
+            for (int i = 0; i < groupSize; i++) {
+                addToBook(group[i]);
+            }
+        } while (groupSize == GROUP_SIZE);
+    }
+
+    private void addToBook(long order) {
+        getMarket(order).getBook(OrderRecord.getSide(order)).appendOrder(order);
+        if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
+            state.openOrders.addToPosition(order);
         }
     }
 
-    private void addGroupToBooks(int groupSize) {
-        for (int i = 0; i < groupSize; i++) {
-            long order = group[i];
-            levelIds[i] = getMarket(order)
-                    .getBook(OrderRecord.getSide(order))
-                    .findLevelId(OrderRecord.PRICE_TICKS.get(order));
-            Prefetcher.touchRecord(state.openOrders.getPosition(order));
-        }
-        for (int i = 0; i < groupSize; i++) {
-            Prefetcher.touchRecord(orders.getRecord(state.markets.getLastOrderIndex(levelIds[i])));
-        }
-        for (int i = 0; i < groupSize; i++) {
-            state.openOrders.addToBook(group[i], getMarket(group[i]));
-        }
-    }
-
-    private long getPriorityKey(int index) {
+    private long getBookKey(int index) {
         long order = orders.getRecord(index);
         return OrderRecord.getStatus(order) == OrderRecord.STATUS_OPEN
-                ? OrderRecord.PRIORITY.get(order)
+                ? firstKeyByMarketId[OrderRecord.MARKET_ID.get(order)] + OrderRecord.PRIORITY.get(order)
                 : RecordSorter.NO_KEY;
     }
 
     private long decodeOrder() {
         long order = orders.allocateRecord();
         buffer.decodeRecord(order);
-        boolean isValid = accounts.hasAccount(OrderRecord.ACCOUNT_ID.get(order))
+        boolean isValid = Accounts.isValidId(OrderRecord.ACCOUNT_ID.get(order))
                 && state.markets.findMarket(OrderRecord.MARKET_ID.get(order)) != null
                 && OrderRecord.PRICE_TICKS.get(order) >= 0
                 && OrderRecord.PRIORITY.get(order) >= 0;

@@ -24,7 +24,7 @@ final class SortedRecordSource implements RecordSource {
      */
     SortedRecordSource(FrozenTable table, long scratch, int keyPrefixBytes, LongUnaryOperator keyFunction) {
         this.table = table;
-        sorter = new RecordSorter(table.indexLimit(), index -> {
+        sorter = new RecordSorter(table.store(), table.indexLimit(), index -> {
             table.readPrefix(index, keyPrefixBytes, scratch);
             return keyFunction.applyAsLong(scratch);
         });
@@ -42,10 +42,5 @@ final class SortedRecordSource implements RecordSource {
         int index = sorter.pollIndex();
         table.readRecord(index, target);
         return index != NO_INDEX;
-    }
-
-    @Override
-    public void close() {
-        sorter.close();
     }
 }

@@ -99,9 +99,7 @@ public final class StateEncoder implements FrozenState {
             return;
         }
         isClosed = true;
-        if (source != null) {
-            source.close();
-        }
+
         if (buffer != null) {
             buffer.close();
         }
@@ -118,7 +116,7 @@ public final class StateEncoder implements FrozenState {
         source = records;
         while (!chunk.isFull()) {
             if (!records.readNextRecord(chunk.record)) {
-                records.close();
+
                 source = null;
                 sectionIndex++;
                 recordIndex = 0;

@@ -46,6 +46,9 @@ public final class StateLoader implements AutoCloseable {
             throw buffer.createException(
                     "it is out of order: section=" + section + " expectedChunkIndex=" + nextChunkIndex);
         }
+        if (section.id > Section.OPEN_ORDER.id && lastSectionId <= Section.OPEN_ORDER.id) {
+            orderLoader.indexOpenOrders();
+        }
         int recordCount = ChunkBuffer.RECORD_COUNT.get(buffer.header);
         if (section == Section.OPEN_ORDER) {
             orderLoader.loadOpenOrders(recordCount);

@@ -109,7 +109,8 @@ public final class BookSide {
         return pageIndex << LevelPages.SLOT_BITS | (rank & LevelPages.SLOT_MASK);
     }
 
-    void appendOrder(long order) {
+    /** Outside a restore, only {@link OpenOrders} calls it. */
+    public void appendOrder(long order) {
         int priceTicks = OrderRecord.PRICE_TICKS.get(order);
         int levelId = findLevelId(priceTicks);
         if (LevelPages.QUEUE.head().get(pages.getLevel(levelId)) == NO_INDEX) {

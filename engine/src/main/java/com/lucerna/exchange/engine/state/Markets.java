@@ -46,6 +46,10 @@ public final class Markets {
         return listedMarkets;
     }
 
+    public int getMaxMarketId() {
+        return listedMarkets.length == 0 ? 0 : listedMarkets[listedMarkets.length - 1].id;
+    }
+
     /** Returns all markets for id 0, else the one market, or null if it is not listed. */
     public Market @Nullable [] selectMarkets(int marketId) {
         if (marketId == 0) {

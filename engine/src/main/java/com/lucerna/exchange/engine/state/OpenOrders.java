@@ -93,15 +93,15 @@ public final class OpenOrders {
     /** Opens a writable order that has the highest id of its position. Its condition, if any, must be set. */
     public void openOrder(long order, Market market, int status) {
         OrderRecord.setStatus(order, status);
+        knownOrders.indexOrder(order);
         linkOrder(order);
         if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
             indexCondition(order, market);
         }
     }
 
-    /** The part of {@link #openOrder} that does not depend on the condition. */
+    /** The part of {@link #openOrder} that concerns the position and the account. */
     public void linkOrder(long order) {
-        knownOrders.indexOrder(order);
         long sideBlock = getSideBlock(order);
         PositionRecord.ORDERS.appendRecord(orders, sideBlock, order);
         sideSeekIndex.addRecord(sideBlock, order);
@@ -110,7 +110,7 @@ public final class OpenOrders {
         openCount++;
     }
 
-    /** The other part of {@link #openOrder}. */
+    /** The part of {@link #openOrder} that concerns the condition. */
     public void indexCondition(long order, Market market) {
         long orderId = OrderRecord.ORDER_ID.get(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY)) {
@@ -130,6 +130,11 @@ public final class OpenOrders {
 
     public void addToBook(long order, Market market) {
         market.getBook(OrderRecord.getSide(order)).appendOrder(order);
+        addToPosition(order);
+    }
+
+    /** The part of {@link #addToBook} that concerns the position. */
+    public void addToPosition(long order) {
         if (isVoided(order)) {
             return;
         }

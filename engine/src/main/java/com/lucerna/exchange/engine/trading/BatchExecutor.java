@@ -38,6 +38,9 @@ public final class BatchExecutor {
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
     private int shardId;
 
+    /** The input bytes of the next batches that {@link #prefetchBatches} has covered. */
+    private int prefetchedBytes;
+
     public BatchExecutor(ExchangeState state, SignatureVerifier verifier) {
         this.state = state;
         input = new InputBuffer(state.store);
@@ -76,13 +79,23 @@ public final class BatchExecutor {
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
         if (input.countMessages(list, length) > 0) {
-            executeInputs(list + MessageList.LENGTH_BYTES, list + length);
+            executeInputs(list + MessageList.LENGTH_BYTES, list + length, length <= prefetchedBytes);
         }
+        prefetchedBytes = Math.max(0, prefetchedBytes - length);
         remover.removeDueOrders();
         triggers.fireDueOrders();
         riskScan.runSlice();
         state.knownOrders.forgetClosedOrders(
                 state.getNowMs() - CLOSED_ORDER_RETENTION_MS, MAX_FORGOTTEN_ORDERS_PER_BATCH);
+    }
+
+    /** See {@link Engine#prefetchBatches}. */
+    public void prefetchBatches(DirectBuffer inputs, int offset, int length) {
+        long list = input.loadBytes(inputs, offset, length);
+        prefetchedBytes = input.countMessages(list, length) > 0 ? length : 0;
+        for (long message = list + MessageList.LENGTH_BYTES; message < list + prefetchedBytes; ) {
+            message = prefetcher.prefetchInputs(message, list + length);
+        }
     }
 
     public boolean hasPendingWork() {
@@ -98,10 +111,10 @@ public final class BatchExecutor {
                 state.markets.getNextFundingTimeMs());
     }
 
-    private void executeInputs(long firstMessage, long endMessage) {
+    private void executeInputs(long firstMessage, long endMessage, boolean isPrefetched) {
         shardId = 0;
         for (long message = firstMessage; message < endMessage; ) {
-            long windowEnd = prefetcher.prefetchInputs(message, endMessage);
+            long windowEnd = isPrefetched ? endMessage : prefetcher.prefetchInputs(message, endMessage);
             for (; message < windowEnd; message = WireFields.getNextMessage(message)) {
                 executeInput(message);
             }

@@ -30,6 +30,7 @@ final class MarginCalculator {
 
     private final Accounts accounts;
     private final Markets markets;
+    private final long[] exposedPositions = new long[EngineLimits.MAX_MARKET_ID + 1];
 
     MarginCalculator(ExchangeState state) {
         accounts = state.accounts;
@@ -85,12 +86,11 @@ final class MarginCalculator {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         long initialMargin = 0;
         long maxInitialMargin = 0;
-        for (Market market : markets.getListedMarkets()) {
-            long position = accounts.getPosition(accountId, market.id);
+        for (int i = 0, count = collectExposedPositions(accountId); i < count; i++) {
+            long position = exposedPositions[i];
+            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
             long exposureLots = getExposureLots(position, Sides.BUY, 0);
-            if (exposureLots != PositionRecord.RESERVED_LOTS.get(position)) {
-                PositionRecord.RESERVED_LOTS.set(position, exposureLots);
-            }
+            PositionRecord.RESERVED_LOTS.set(position, exposureLots);
             initialMargin += market.computeMargin(exposureLots, market.getMarkTicks());
             maxInitialMargin += market.computeMargin(exposureLots, market.getMaxMarkTicks());
         }
@@ -168,6 +168,21 @@ final class MarginCalculator {
     long computeWithdrawable(long account, long initialMargin) {
         long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));
         return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, equity - retained));
+    }
+
+    /** Lists the positions that have or have reserved an exposure. It has no branch, so that the cache misses overlap. */
+    private int collectExposedPositions(int accountId) {
+        int count = 0;
+        for (int marketId = 1, maxMarketId = markets.getMaxMarketId(); marketId <= maxMarketId; marketId++) {
+            long position = accounts.getPosition(accountId, marketId);
+            long usedBits = PositionRecord.LOTS.get(position)
+                    | PositionRecord.RESERVED_LOTS.get(position)
+                    | PositionRecord.getOpenLots(position, Sides.BUY)
+                    | PositionRecord.getOpenLots(position, Sides.SELL);
+            exposedPositions[count] = position;
+            count += (int) ((usedBits | -usedBits) >>> 63);
+        }
+        return count;
     }
 
     private long getMinEquity(long account) {

@@ -155,10 +155,9 @@ class IndexesTest {
         long[] keys = random.longs(0, 1L << keyBits).distinct().limit(5_000).toArray();
         keys[17] = RecordSorter.NO_KEY;
         List<Integer> actualIndexes = new ArrayList<>();
-        try (RecordSorter sorter = new RecordSorter(keys.length, index -> keys[index])) {
-            for (int index; (index = sorter.pollIndex()) != Table.NO_INDEX; ) {
-                actualIndexes.add(index);
-            }
+        RecordSorter sorter = new RecordSorter(store, keys.length, index -> keys[index]);
+        for (int index; (index = sorter.pollIndex()) != Table.NO_INDEX; ) {
+            actualIndexes.add(index);
         }
 
         assertThat(actualIndexes)

@@ -27,6 +27,10 @@ final class EntryCursor {
         return null;
     }
 
+    void skipToEnd() {
+        index = log.getLastIndex();
+    }
+
     long getIndex() {
         return index;
     }

@@ -53,9 +53,9 @@ public final class ReplayCommand extends OfflineCommand {
                     epoch ->
                             registry == null ? history.findCertifiedCheckpoint(epoch) : findRegistered(registry, epoch),
                     out);
-            Replayer.Report report = replayer.replayHistory(lastPosition, (entry, output) -> {
+            Replayer.Report report = replayer.replayHistory(lastPosition, (entry, outputs, offset, length) -> {
                 if (trace != null && entry.getPosition() > untracedPosition) {
-                    trace.writeStep(entry, output);
+                    trace.writeStep(entry, outputs, offset, length);
                 }
             });
             out.println("position=" + report.state().getPosition() + " messages=" + report.messageCount()

@@ -2,29 +2,38 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.FrozenState;
-import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.operator.feed.RequestCounter;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.snapshot.MemoryMaintainer;
 import com.lucerna.exchange.operator.snapshot.StateEncoder;
+import com.lucerna.exchange.operator.state.BacklogPrefetcher;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.OutputChain;
 import com.lucerna.exchange.operator.state.StateMachine;
 import java.io.PrintWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Re-executes a recorded history, and compares each epoch's checkpoint with the expected one. */
+/** Re-executes a recorded history, and compares each epoch's checkpoint with the expected one. Reading, executing and hashing run on three threads. */
 final class Replayer {
+    private static final int GROUP_COUNT = 64;
+    private static final int MAX_UNHASHED_GROUP_COUNT = 16;
+
     private final RecordedHistory history;
     private final LongFunction<Optional<Checkpoint>> expectedCheckpoints;
     private final PrintWriter out;
-    private final OutputBuffer output = new OutputBuffer(1 << 20);
+    private volatile @Nullable String mismatch;
     private long messageCount;
     private long digestDurationNs;
     private long verifiedEpoch;
@@ -46,17 +55,25 @@ final class Replayer {
             long executionNs,
             @Nullable String mismatch) {}
 
+    /** Gets each entry that takes effect and its output records, in order, on the hashing thread. */
+    interface Observer {
+        void observeEntry(LogEntry entry, byte[] outputs, int offset, int length);
+    }
+
     Replayer(RecordedHistory history, LongFunction<Optional<Checkpoint>> expectedCheckpoints, PrintWriter out) {
         this.history = history;
         this.expectedCheckpoints = expectedCheckpoints;
         this.out = out;
     }
 
-    /** Replays up to {@code lastPosition}, and gives {@code observer} each entry that takes effect with its outputs. */
-    Report replayHistory(long lastPosition, BiConsumer<LogEntry, OutputBuffer> observer) {
+    /** Replays up to {@code lastPosition}. */
+    Report replayHistory(long lastPosition, Observer observer) {
         RestoredEpoch start = history.loadStartState();
-        try (var machine = new StateMachine(start.cluster().copyState(), start.engine())) {
-            String mismatch = history.findStartSnapshot()
+        try (var machine = new StateMachine(start.cluster().copyState(), start.engine());
+                var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1);
+                ExecutorService reader = Executors.newSingleThreadExecutor();
+                ExecutorService hasher = Executors.newSingleThreadExecutor()) {
+            mismatch = history.findStartSnapshot()
                     .map(snapshot -> compareCheckpoint(snapshot.manifest().getCheckpoint(), "loaded"))
                     .orElse(null);
             verifiedCount = 0;
@@ -64,22 +81,11 @@ final class Replayer {
             var cursor =
                     new EntryCursor(history.getLog(), history.getStartAddress().index());
             long startNs = System.nanoTime();
-            LogEntry entry;
-            while (mismatch == null
-                    && (entry = cursor.readNextEntry()) != null
-                    && entry.getPosition() <= lastPosition) {
-                output.clear();
-                if (machine.applyEntry(entry, output)) {
-                    chain.appendOutputs(
-                            entry.getPosition(),
-                            machine.getState().getTimeMs(),
-                            output.getArray(),
-                            0,
-                            output.getLength());
-                    observer.accept(entry, output);
-                    mismatch = checkEntry(entry, machine, chain);
-                }
-            }
+            executeGroups(
+                    machine,
+                    chain,
+                    group -> CompletableFuture.supplyAsync(() -> group.readEntries(cursor, lastPosition), reader),
+                    group -> CompletableFuture.supplyAsync(() -> hashOutputs(group, chain, observer), hasher));
             return new Report(
                     machine.getState(),
                     verifiedEpoch,
@@ -90,24 +96,72 @@ final class Replayer {
         }
     }
 
-    private @Nullable String checkEntry(LogEntry entry, StateMachine machine, OutputChain chain) {
-        messageCount += RequestCounter.countRequests(entry);
-        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
-                && entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
-            return "the output hash at position=" + entry.getPosition()
-                    + " differs from the one that the previous cluster verified";
+    /** Each stage starts its work on a thread of its own, which takes the groups in order. */
+    private void executeGroups(
+            StateMachine machine,
+            OutputChain chain,
+            Function<EntryGroup, CompletableFuture<EntryGroup>> readStage,
+            Function<EntryGroup, CompletableFuture<EntryGroup>> hashStage) {
+        Deque<CompletableFuture<EntryGroup>> reading = new ArrayDeque<>();
+        Deque<CompletableFuture<EntryGroup>> hashing = new ArrayDeque<>();
+        for (int i = 0; i < GROUP_COUNT; i++) {
+            reading.add(readStage.apply(new EntryGroup()));
         }
-        if (!entry.getKind().isEpochEnd()) {
-            return null;
+        var prefetcher = new BacklogPrefetcher();
+        while (mismatch == null) {
+            EntryGroup group = awaitGroup(reading.remove());
+            if (group.getSteps().isEmpty()) {
+                break;
+            }
+            group.executeEntries(machine, prefetcher);
+            hashing.add(hashStage.apply(group));
+            boolean hasEndedEpoch = group.hasEndedEpoch();
+            while (hashing.size() > (hasEndedEpoch ? 0 : MAX_UNHASHED_GROUP_COUNT)) {
+                reading.add(readStage.apply(awaitGroup(hashing.remove())));
+            }
+            if (hasEndedEpoch && mismatch == null) {
+                mismatch = checkEpoch(machine, chain);
+            }
         }
+        hashing.forEach(Replayer::awaitGroup);
+    }
+
+    private static EntryGroup awaitGroup(CompletableFuture<EntryGroup> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private EntryGroup hashOutputs(EntryGroup group, OutputChain chain, Observer observer) {
+        for (EntryGroup.Step step : group.getSteps()) {
+            if (mismatch != null || !step.hasEffect) {
+                continue;
+            }
+            LogEntry entry = step.entry;
+            chain.appendOutputs(
+                    entry.getPosition(), step.timeMs, group.getOutputs(), step.outputOffset, step.outputLength);
+            observer.observeEntry(entry, group.getOutputs(), step.outputOffset, step.outputLength);
+            messageCount += step.requestCount;
+            if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
+                    && entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
+                mismatch = "the output hash at position=" + entry.getPosition()
+                        + " differs from the one that the previous cluster verified";
+            }
+        }
+        return group;
+    }
+
+    private @Nullable String checkEpoch(StateMachine machine, OutputChain chain) {
         long startNs = System.nanoTime();
         StateEncoder.EncodedState state = encodeState(machine, chain);
-        String mismatch = state.violations().isEmpty()
+        String difference = state.violations().isEmpty()
                 ? compareCheckpoint(state.manifest().getCheckpoint(), "reproduced")
                 : "the audit of epoch=" + state.manifest().getEpoch() + " failed: "
                         + String.join("; ", state.violations());
         digestDurationNs += System.nanoTime() - startNs;
-        return mismatch;
+        return difference;
     }
 
     private StateEncoder.EncodedState encodeState(StateMachine machine, OutputChain chain) {

@@ -74,7 +74,7 @@ public final class RestoreCommand extends OfflineCommand {
                 HttpRegistry registry = HttpRegistry.createClient(deployment)) {
             reportDamage(history, out);
             Replayer.Report report = new Replayer(history, epoch -> findRegistered(registry, epoch), out)
-                    .replayHistory(Long.MAX_VALUE, (_, _) -> {});
+                    .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {});
             if (report.mismatch() != null) {
                 throw new UserInputException(report.mismatch());
             }

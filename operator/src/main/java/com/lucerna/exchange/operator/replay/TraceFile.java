@@ -1,7 +1,6 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.operator.state.LogEntry;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -42,14 +41,14 @@ final class TraceFile {
             }
         }
 
-        void writeStep(LogEntry entry, OutputBuffer output) {
+        void writeStep(LogEntry entry, byte[] outputs, int offset, int length) {
             byte[] entryBytes = new byte[entry.getLength()];
             entry.getBuffer().getBytes(entry.getOffset(), entryBytes);
             try {
                 stream.writeInt(entryBytes.length);
                 stream.write(entryBytes);
-                stream.writeInt(output.getLength());
-                stream.write(output.getArray(), 0, output.getLength());
+                stream.writeInt(length);
+                stream.write(outputs, offset, length);
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot write the trace", e);
             }

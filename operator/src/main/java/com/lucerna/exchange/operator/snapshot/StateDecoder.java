@@ -10,9 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the replicated state from a snapshot's verified chunks, given in order. */
 public final class StateDecoder implements AutoCloseable {
+    /** A smaller snapshot loads without other threads. */
+    private static final long MIN_MAINTAINED_BYTES = 8 << 20;
+
+    private static final int MAINTAINER_THREAD_COUNT = 3;
+
     private final SnapshotHeader header;
     private final EngineRestorer restorer;
     private @Nullable ClusterChunk cluster;
+    private @Nullable MemoryMaintainer maintainer;
+    private long loadedBytes;
 
     public StateDecoder(SnapshotHeader header, IntFunction<EngineRestorer> restorerFactory) {
         this.header = header;
@@ -20,6 +27,10 @@ public final class StateDecoder implements AutoCloseable {
     }
 
     public void addChunk(DirectBuffer chunk, int length) {
+        loadedBytes += length;
+        if (maintainer == null && loadedBytes >= MIN_MAINTAINED_BYTES) {
+            maintainer = new MemoryMaintainer(restorer::maintainMemory, MAINTAINER_THREAD_COUNT);
+        }
         if (cluster == null) {
             cluster = ClusterChunk.decode(chunk, 0, length);
         } else {
@@ -33,6 +44,9 @@ public final class StateDecoder implements AutoCloseable {
 
     @Override
     public void close() {
+        if (maintainer != null) {
+            maintainer.close();
+        }
         restorer.close();
     }
 }
