@@ -107,6 +107,9 @@ final class FollowerReplication {
 
     private boolean storeEntries(long previousIndex, long entryTerm, DirectBuffer buffer, int offset, int endOffset) {
         for (long index = previousIndex + 1; offset < endOffset; index++) {
+            if (endOffset - offset < EntryHeader.BYTES) {
+                throw new IllegalArgumentException("truncated entry header: remainingBytes=" + (endOffset - offset));
+            }
             int header = buffer.getInt(offset, LITTLE_ENDIAN);
             int length = EntryHeader.decodeLength(header);
             EntryType type = EntryHeader.decodeType(header);

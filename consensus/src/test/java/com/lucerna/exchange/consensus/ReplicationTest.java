@@ -3,6 +3,10 @@ package com.lucerna.exchange.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.lucerna.exchange.consensus.codec.AppendRequestEncoder;
+import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
+import com.lucerna.exchange.fuzzing.Mutator;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -105,6 +109,35 @@ class ReplicationTest {
 
         assertThat(cluster.releasedEntries).doesNotContain(lostEntry);
         cluster.checkLog(cluster.nodes[followerId]);
+    }
+
+    @Test
+    void storesOrRejectsMutatedEntries() {
+        var mutator = new Mutator(1);
+        int rejectedCount = 0;
+        for (int round = 0; round < 200; round++) {
+            var cluster = TestCluster.createRunning(3, 1);
+            int leaderId = cluster.findLeader();
+            long term = cluster.getRaft(leaderId).getTerm();
+            var entry = new UnsafeBuffer(new byte[EntryHeader.BYTES + Long.BYTES]);
+            entry.putInt(0, EntryHeader.encode(EntryType.APPLICATION, Long.BYTES), ByteOrder.LITTLE_ENDIAN);
+            byte[] entries = mutator.mutateBytes(entry.byteArray());
+            int entriesOffset = MessageHeaderEncoder.ENCODED_LENGTH + AppendRequestEncoder.BLOCK_LENGTH;
+            var request = new UnsafeBuffer(new byte[entriesOffset + entries.length]);
+            new AppendRequestEncoder()
+                    .wrapAndApplyHeader(request, 0, new MessageHeaderEncoder())
+                    .term(term)
+                    .previousIndex(cluster.releasedEntries.size())
+                    .previousTerm(term)
+                    .entryTerm(term);
+            request.putBytes(entriesOffset, entries);
+            try {
+                cluster.getRaft(cluster.getPeer(leaderId, 1)).onMessage(leaderId, request, 0, request.capacity());
+            } catch (IllegalArgumentException _) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isBetween(40, 160);
     }
 
     @ParameterizedTest

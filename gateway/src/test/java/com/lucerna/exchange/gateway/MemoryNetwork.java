@@ -29,6 +29,8 @@ final class MemoryNetwork implements Network {
         int flushCount;
         private final LinkListener listener;
         private final List<DirectBuffer> unflushedFrames = new ArrayList<>();
+        private final ArrayDeque<byte[]> unreadFrames = new ArrayDeque<>();
+        private boolean isReadEnabled = true;
         private boolean isOpen = true;
         private Object attachment;
         private MemoryLink farEnd;
@@ -39,10 +41,16 @@ final class MemoryNetwork implements Network {
 
         void deliver(byte[] frame) {
             events.add(() -> {
-                if (isOpen) {
-                    listener.onFrame(this, new UnsafeBuffer(frame), 0, frame.length);
-                }
+                unreadFrames.add(frame);
+                deliverUnreadFrames();
             });
+        }
+
+        private void deliverUnreadFrames() {
+            while (isOpen && isReadEnabled && !unreadFrames.isEmpty()) {
+                byte[] frame = unreadFrames.remove();
+                listener.onFrame(this, new UnsafeBuffer(frame), 0, frame.length);
+            }
         }
 
         @Override
@@ -72,7 +80,8 @@ final class MemoryNetwork implements Network {
 
         @Override
         public void setReadEnabled(boolean isEnabled) {
-            throw new UnsupportedOperationException();
+            isReadEnabled = isEnabled;
+            events.add(this::deliverUnreadFrames);
         }
 
         @Override
@@ -114,11 +123,16 @@ final class MemoryNetwork implements Network {
 
     /** Joins a link of another network to this one's relay port. */
     void acceptAtRelay(MemoryLink downstream) {
-        var link = new MemoryLink(relayListener);
-        link.peer = new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0);
+        MemoryLink link = connectToRelay();
         link.farEnd = downstream;
         downstream.farEnd = link;
+    }
+
+    MemoryLink connectToRelay() {
+        var link = new MemoryLink(relayListener);
+        link.peer = new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0);
         events.add(() -> relayListener.onOpen(link));
+        return link;
     }
 
     MemoryLink connectClient() {

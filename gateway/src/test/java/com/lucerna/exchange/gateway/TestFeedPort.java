@@ -48,6 +48,14 @@ final class TestFeedPort {
         return nextSequences.keySet().stream().anyMatch(MemoryLink::isOpen);
     }
 
+    MemoryLink getSubscribedLink() {
+        return nextSequences.entrySet().stream()
+                .filter(entry -> entry.getValue() != 0)
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+    }
+
     long countSubscriptions() {
         return nextSequences.entrySet().stream()
                 .filter(entry -> entry.getKey().isOpen() && entry.getValue() != 0)

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
@@ -61,6 +62,7 @@ public final class OperatorLink {
     private final PeerIdentity identity;
     private final Handler handler;
     private final LinkListener listener = new Listener();
+    private final OperatorFrames frames = new OperatorFrames();
     private final MessageWriter writer = new MessageWriter();
     private final OperatorStatusDecoder statusDecoder = new OperatorStatusDecoder();
     private final LinkQueryEncoder queryEncoder = new LinkQueryEncoder();
@@ -233,6 +235,12 @@ public final class OperatorLink {
         @Override
         public void onFrame(Link source, DirectBuffer buffer, int offset, int length) {
             if (!source.equals(link)) {
+                return;
+            }
+            try {
+                frames.checkFrame(buffer, offset, length);
+            } catch (MalformedFrameException e) {
+                disconnect("malformed frame: " + e.getMessage());
                 return;
             }
             lastReceiveNs = context.clock().nanoTime();

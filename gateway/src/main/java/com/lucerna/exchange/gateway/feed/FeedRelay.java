@@ -1,12 +1,12 @@
 package com.lucerna.exchange.gateway.feed;
 
-import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
@@ -32,12 +32,15 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves market streams and conflated depth to the shards of other gateways, in the protocol of an operator's feed
  * port. The operators then send each public event once per relay, however many gateways and shards there are.
  */
 public final class FeedRelay implements LinkListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FeedRelay.class);
     private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final int MAX_RECORDS_BYTES = 64 << 10;
     private static final long MAX_QUEUE_BYTES = 32 << 20;
@@ -177,20 +180,26 @@ public final class FeedRelay implements LinkListener {
         if (!(link.getAttachment() instanceof Downstream downstream)) {
             return;
         }
-        switch (Messages.getTemplateId(buffer, offset)) {
+        try {
+            handleFrame(downstream, new Frame().wrap(buffer, offset, length));
+        } catch (MalformedFrameException e) {
+            LOGGER.warn("closing the relay link of peer={}: {}", link.getPeer(), e.getMessage());
+            link.close();
+        }
+    }
+
+    private void handleFrame(Downstream downstream, Frame frame) {
+        switch (frame.getTemplateId()) {
             case StreamSubscribeDecoder.TEMPLATE_ID -> {
-                var request = wrapDecoder(new StreamSubscribeDecoder(), buffer, offset);
+                var request = frame.decode(new StreamSubscribeDecoder());
                 cancelSubscription(downstream, request.key());
                 downstream.sinksByMarketId.put(
                         request.key(), new MarketSink(downstream, request.key(), request.fromSequence()));
             }
             case StreamUnsubscribeDecoder.TEMPLATE_ID ->
                 cancelSubscription(
-                        downstream,
-                        wrapDecoder(new StreamUnsubscribeDecoder(), buffer, offset)
-                                .key());
-            case LinkQueryDecoder.TEMPLATE_ID ->
-                answerQuery(downstream, wrapDecoder(new LinkQueryDecoder(), buffer, offset));
+                        downstream, frame.decode(new StreamUnsubscribeDecoder()).key());
+            case LinkQueryDecoder.TEMPLATE_ID -> answerQuery(downstream, frame);
             default -> {
                 // A relay does not need the shard's id.
             }
@@ -204,9 +213,11 @@ public final class FeedRelay implements LinkListener {
         }
     }
 
-    private void answerQuery(Downstream downstream, LinkQueryDecoder linkQuery) {
-        DepthQueryDecoder query = wrapDecoder(
-                new DepthQueryDecoder(), linkQuery.buffer(), linkQuery.limit() + LinkQueryDecoder.queryHeaderLength());
+    private void answerQuery(Downstream downstream, Frame frame) {
+        LinkQueryDecoder linkQuery = frame.decode(new LinkQueryDecoder());
+        DepthQueryDecoder query = new Frame()
+                .wrap(frame.getBuffer(), frame.getDataOffset(Short.BYTES), frame.getDataLength(Short.BYTES))
+                .decode(new DepthQueryDecoder());
         Watermark watermark = cluster.getWatermark();
         LinkReplyEncoder reply = writer.begin(new LinkReplyEncoder())
                 .readId(linkQuery.readId())

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import java.nio.ByteOrder;
@@ -67,13 +68,25 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
             if (entryLength < LogEntry.HEADER_BYTES || entryLength > availableBytes) {
                 throw new MalformedFrameException("exported entry has an invalid length=" + entryLength);
             }
-            long position =
-                    entry.wrap(buffer, itemOffset + Integer.BYTES, entryLength).getPosition();
+            long position = decodePosition(buffer, itemOffset + Integer.BYTES, entryLength);
             if (position != nextPosition || !entries.append(buffer, itemOffset + Integer.BYTES, entryLength)) {
                 throw new MalformedFrameException(
                         "exported entry has position=" + position + " but expected position=" + nextPosition);
             }
             nextPosition++;
+        }
+    }
+
+    /** An entry that cannot be decoded must not reach the log, where it would stop every operator at every start. */
+    private long decodePosition(DirectBuffer buffer, int offset, int length) {
+        try {
+            EntryKind kind = entry.wrap(buffer, offset, length).getKind();
+            if (entry.getPayloadLength() < kind.getMinPayloadBytes()) {
+                throw new MalformedFrameException("exported entry of kind=" + kind + " has length=" + length);
+            }
+            return entry.getPosition();
+        } catch (IllegalArgumentException e) {
+            throw new MalformedFrameException("exported entry is invalid: " + e.getMessage());
         }
     }
 

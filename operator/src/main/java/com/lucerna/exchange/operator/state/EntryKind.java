@@ -22,6 +22,14 @@ public enum EntryKind {
         return this == EPOCH_END || this == SEAL;
     }
 
+    public int getMinPayloadBytes() {
+        return switch (this) {
+            case BATCH, EPOCH_END -> 0;
+            case ANNOUNCE -> HandoffPlan.ENCODED_BYTES;
+            case SEAL, COMMIT, ABORT -> Long.BYTES;
+        };
+    }
+
     @SuppressWarnings("EnumOrdinal")
     public int getCode() {
         return ordinal();
