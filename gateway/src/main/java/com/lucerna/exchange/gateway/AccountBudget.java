@@ -1,8 +1,15 @@
 package com.lucerna.exchange.gateway;
 
-/** An account's rate limits: for commands that may add risk, for those that reduce it, and for reads. */
-record AccountBudget(TokenBucket orders, TokenBucket cancels, TokenBucket reads) {
+/**
+ * An account's rate limits.
+ *
+ * @param orders for commands that may add risk
+ * @param cancels for commands that reduce it
+ * @param resumes for what a client repeats after a reconnect and must not be refused: resends and subscribes
+ */
+record AccountBudget(TokenBucket orders, TokenBucket cancels, TokenBucket reads, TokenBucket resumes) {
     static AccountBudget createFull(long nowNs) {
-        return new AccountBudget(new TokenBucket(nowNs), new TokenBucket(nowNs), new TokenBucket(nowNs));
+        return new AccountBudget(
+                new TokenBucket(nowNs), new TokenBucket(nowNs), new TokenBucket(nowNs), new TokenBucket(nowNs));
     }
 }

@@ -28,6 +28,7 @@ final class ClientConnection implements FeedSink {
     private final ClientOutput output;
     State state = State.AWAITING_LOGIN;
     long lastReceiveNs;
+    private boolean isReadPaused;
 
     // ClientTable
     int tableIndex;
@@ -96,6 +97,22 @@ final class ClientConnection implements FeedSink {
 
     AccountBudget getBudget() {
         return requireNonNull(budget);
+    }
+
+    /** Charges for work that is not refused, and stops reading while the account is over its budget for that. */
+    void chargeResumeBudget(int tokenCount, long nowNs) {
+        getBudget().resumes().acquireOnCredit(tokenCount, nowNs);
+        if (getBudget().resumes().isOverdrawn(nowNs)) {
+            isReadPaused = true;
+            link.setReadEnabled(false);
+        }
+    }
+
+    void resumeReadingIfDue(long nowNs) {
+        if (isReadPaused && !getBudget().resumes().isOverdrawn(nowNs)) {
+            isReadPaused = false;
+            link.setReadEnabled(true);
+        }
     }
 
     @Override

@@ -108,6 +108,7 @@ public final class Gateway {
         budget.orders().setRate(rate);
         budget.cancels().setRate(rate * settings.cancelBudgetFactor());
         budget.reads().setRate(Math.max(rate, settings.defaultRequestsPerSecond()));
+        budget.resumes().setRate(Math.max(rate * (1 + settings.cancelBudgetFactor()), Limits.SESSION_WINDOW_SIZE));
         return budget;
     }
 }

@@ -65,9 +65,12 @@ final class RequestIntake {
                 client.getBudget().cancels(),
                 nowNs);
         decide(privileged, AdmissionControl.CommandClass.PRIVILEGED, null, nowNs);
-        if (resend.tokenCount > 0 && !queue.hasRoom()) {
-            parts.clients().close(client, CloseReason.SESSION_LOST, "the gateway has no room for resent requests");
-            return;
+        if (resend.tokenCount > 0) {
+            if (!queue.hasRoom()) {
+                parts.clients().close(client, CloseReason.SESSION_LOST, "the gateway has no room for resent requests");
+                return;
+            }
+            client.chargeResumeBudget(resend.tokenCount, nowNs);
         }
 
         long expiresAtMs = requests.expiresAtMs() != 0

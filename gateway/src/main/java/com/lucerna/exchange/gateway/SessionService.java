@@ -190,6 +190,8 @@ final class SessionService {
         client.accountId = login.accountId();
         client.scopes = (byte) login.scopes().getRaw();
         client.budget = gateway.getBudget(login.accountId(), login.requestsPerSecond(), parts.getTimeNs());
+        // Otherwise each new connection could send one frame beyond the budget.
+        client.chargeResumeBudget(1, parts.getTimeNs());
         client.loginSequence = login.lastSequence();
         client.lastForwardedSequence = login.lastSequence();
         parts.clients().addSession(client);

@@ -16,6 +16,7 @@ final class SubscriptionService {
     private static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 1_024;
     private static final int MAX_DEPTH_LEVELS = 1_000;
     private static final int MAX_DEPTH_INTERVAL_MS = 60_000;
+    private static final int TOKENS_PER_SUBSCRIBE = 8;
 
     private final Feeds feeds;
     private final Feeds publicFeeds;
@@ -34,9 +35,8 @@ final class SubscriptionService {
         if (client.subscriptions == null) {
             client.subscriptions = new Int2ObjectHashMap<>();
         }
-        if (client.subscriptions.size() >= MAX_SUBSCRIPTIONS_PER_CONNECTION
-                || !isPermitted(client, feed, request)
-                || client.getBudget().reads().tryAcquire(1, clock.nanoTime()) > 0) {
+        client.chargeResumeBudget(TOKENS_PER_SUBSCRIBE, clock.nanoTime());
+        if (client.subscriptions.size() >= MAX_SUBSCRIPTIONS_PER_CONNECTION || !isPermitted(client, feed, request)) {
             client.sendSubscriptionReply(feed, marketId, SubscriptionStatus.REJECTED, 0);
             return;
         }

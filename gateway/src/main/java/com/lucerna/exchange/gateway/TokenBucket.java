@@ -37,4 +37,14 @@ final class TokenBucket {
             }
         }
     }
+
+    /** Takes the tokens even if the bucket does not hold them. */
+    void acquireOnCredit(int tokenCount, long nowNs) {
+        long costNs = tokenCount * tokenIntervalNs;
+        fullAtNs.updateAndGet(previousFullAtNs -> nowNs + Math.max(0, previousFullAtNs - nowNs) + costNs);
+    }
+
+    boolean isOverdrawn(long nowNs) {
+        return fullAtNs.get() - nowNs > CAPACITY_NS;
+    }
 }
