@@ -36,6 +36,9 @@ import org.agrona.concurrent.NanoClock;
 public final class FeedAgent extends FrameListener implements Agent {
     private static final int MAX_SLOTS_PER_CYCLE = 256;
 
+    /** Beyond this many replayed records, the next replay waits until the pipeline is empty. */
+    private static final int MAX_REPLAYED_RECORDS = 4096;
+
     private final OperatorSpec spec;
     private final Network network;
     private final NanoClock clock;
@@ -56,6 +59,7 @@ public final class FeedAgent extends FrameListener implements Agent {
     private ServingStatus status;
     private long nextStatusNs;
     private long timeMs;
+    private long replayedRecordCount;
     /** The number of published slots up to the last unverified one. */
     private long unverifiedSlotCount;
 
@@ -95,6 +99,10 @@ public final class FeedAgent extends FrameListener implements Agent {
     @Override
     public int doWork() {
         int workCount = network.poll() + publishSlots() + sendReplies() + sendStatusIfDue();
+        if (replayedRecordCount > 0 && pipeline.peekUnpublished() == null) {
+            replayedRecordCount = 0;
+            links.forEach(feedLink -> feedLink.setPausedAfterReplay(false));
+        }
         for (int i = 0; i < links.size(); i++) {
             Link link = links.get(i).getLink();
             link.flush();
@@ -102,7 +110,8 @@ public final class FeedAgent extends FrameListener implements Agent {
             if (queuedBytes > spec.settings().maxLinkQueueBytes() && link.isOpen()) {
                 rejectLink(link, "it does not read its feed: queuedBytes=" + queuedBytes);
             }
-            link.setReadEnabled(queuedBytes < spec.settings().maxLinkQueueBytes() / 8);
+            link.setReadEnabled(queuedBytes < spec.settings().maxLinkQueueBytes() / 8
+                    && !links.get(i).isPausedAfterReplay());
         }
         return workCount;
     }
@@ -205,17 +214,24 @@ public final class FeedAgent extends FrameListener implements Agent {
         }
         switch (frame.getTemplateId()) {
             case ShardHelloDecoder.TEMPLATE_ID -> {}
-            case StreamSubscribeDecoder.TEMPLATE_ID -> {
-                var request = frame.decode(subscribeDecoder);
-                router.startStream(
-                        feedLink, request.stream(), request.key(), request.fromSequence(), request.afterPosition());
-            }
+            case StreamSubscribeDecoder.TEMPLATE_ID -> startStream(feedLink, frame.decode(subscribeDecoder));
             case StreamUnsubscribeDecoder.TEMPLATE_ID -> {
                 var request = frame.decode(unsubscribeDecoder);
                 router.stopStream(feedLink, request.stream(), request.key());
             }
             case LinkQueryDecoder.TEMPLATE_ID -> submitQuery(link, frame);
             default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    /** Clients choose how far back a replay starts, and unpublished slots would fill the pipeline and stop the engine. */
+    private void startStream(FeedLink feedLink, StreamSubscribeDecoder request) {
+        int recordCount = router.startStream(
+                feedLink, request.stream(), request.key(), request.fromSequence(), request.afterPosition());
+        replayedRecordCount += recordCount;
+        if (recordCount > 0 && replayedRecordCount > MAX_REPLAYED_RECORDS) {
+            feedLink.setPausedAfterReplay(true);
+            feedLink.getLink().setReadEnabled(false);
         }
     }
 

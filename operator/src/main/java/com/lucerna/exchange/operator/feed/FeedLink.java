@@ -14,6 +14,7 @@ final class FeedLink {
     private final Watermark watermark;
     private final DataFrameBuilder<StreamRecordsEncoder> records = new DataFrameBuilder<>(new StreamRecordsEncoder());
     private final Set<Stream> streams = new LinkedHashSet<>();
+    private boolean isPausedAfterReplay;
 
     FeedLink(Link link, Watermark watermark) {
         this.watermark = watermark;
@@ -22,6 +23,14 @@ final class FeedLink {
 
     Link getLink() {
         return link;
+    }
+
+    boolean isPausedAfterReplay() {
+        return isPausedAfterReplay;
+    }
+
+    void setPausedAfterReplay(boolean isPaused) {
+        isPausedAfterReplay = isPaused;
     }
 
     void subscribe(Stream stream) {

@@ -70,8 +70,11 @@ final class StreamRouter {
         }
     }
 
-    /** Answers a {@code StreamSubscribe} with a {@code StreamStart} and the replay; see link.xml. */
-    void startStream(FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition) {
+    /**
+     * Answers a {@code StreamSubscribe} with a {@code StreamStart} and the replay; see link.xml. Returns the number of
+     * records visited, which it may not have sent.
+     */
+    int startStream(FeedLink subscriber, StreamKind kind, int key, long fromSequence, long afterPosition) {
         Stream stream = getStream(kind, key);
         boolean isFills = kind == StreamKind.FILLS;
         replayAddresses.clear();
@@ -102,6 +105,7 @@ final class StreamRouter {
             subscriber.sendRecords(0);
         }
         subscriber.subscribe(stream);
+        return replayAddresses.size();
     }
 
     void stopStream(FeedLink subscriber, StreamKind kind, int key) {
