@@ -53,6 +53,7 @@ public final class Replica {
     private long basePosition;
     private long baseIndex;
     private long lastEpochEndTimeMs;
+    private long epochEntryBytes;
     private long submittedIndex;
     private long hashedIndex;
     private long verifiedIndex;
@@ -103,6 +104,7 @@ public final class Replica {
         chain = new OutputChain(restored.cluster().getOutputHash());
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = committedState.getPosition();
+        epochEntryBytes = 0;
         isAlignedWithLog = restored.address().generation() == generation;
         submittedIndex = isAlignedWithLog ? restored.address().index() : 0;
         baseIndex = submittedIndex;
@@ -158,6 +160,7 @@ public final class Replica {
                 requiredPosition = entry.getPosition() - 1;
                 return;
             }
+            epochEntryBytes += entry.getLength();
             if (committedState.applyEntry(entry) && entry.getKind() != EntryKind.BATCH) {
                 noteControlEntry(index);
             }
@@ -173,6 +176,7 @@ public final class Replica {
     private void noteControlEntry(long index) {
         if (entry.getKind().isEpochEnd()) {
             lastEpochEndTimeMs = committedState.getTimeMs();
+            epochEntryBytes = 0;
         }
         if (entry.getKind() == EntryKind.EPOCH_END) {
             return;
@@ -332,6 +336,11 @@ public final class Replica {
 
     public long getLastEpochEndTimeMs() {
         return lastEpochEndTimeMs;
+    }
+
+    /** Returns the size of the submitted entries of the epoch of {@link #getCommittedState()}. */
+    public long getEpochEntryBytes() {
+        return epochEntryBytes;
     }
 
     public HashHistory getHistory() {

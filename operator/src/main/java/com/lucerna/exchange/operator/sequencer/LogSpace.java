@@ -24,6 +24,11 @@ public final class LogSpace {
         return isFreeShareBelow(67);
     }
 
+    /** Returns whether an epoch of {@code entryBytes} must end now, so that its checkpoint frees space in time. */
+    boolean isEpochTooLarge(long entryBytes) {
+        return entryBytes > budgetBytes / 4 && isFreeShareBelow(25);
+    }
+
     /** Returns whether the log is pruned even if a rejoining or importing operator needs it. */
     public boolean isClosedToPins() {
         return isFreeShareBelow(20);

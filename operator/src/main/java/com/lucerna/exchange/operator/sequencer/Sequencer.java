@@ -115,7 +115,7 @@ public final class Sequencer {
         }
         ClusterState state = appender.getProjectedState();
         long timeMs = clock.getLogTimeMs(state.getTimeMs());
-        if (state.getTimeMs() > 0 && timeMs >= replica.getOutlook().getNextEpochEndMs(state.getTimeMs())) {
+        if (isEpochEndDue(state, timeMs)) {
             return epochEnder.endEpoch(timeMs) ? 1 : 0;
         }
         if (logSpace.isExhausted()) {
@@ -131,6 +131,12 @@ public final class Sequencer {
             entryCount++;
         }
         return entryCount;
+    }
+
+    private boolean isEpochEndDue(ClusterState state, long timeMs) {
+        return (state.getTimeMs() > 0 && timeMs >= replica.getOutlook().getNextEpochEndMs(state.getTimeMs()))
+                || (state.getEpoch() == replica.getCommittedState().getEpoch()
+                        && logSpace.isEpochTooLarge(replica.getEpochEntryBytes()));
     }
 
     private boolean isBatchDue(ClusterState state, long timeMs) {

@@ -8,6 +8,7 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.listHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.ArrayList;
@@ -35,6 +36,19 @@ class KnownFailuresTest {
 
             assertThat(leader.hasStartedWithLostLog()).isEqualTo(hasFlippedBit);
             assertThat(simulation.workload.readBidIds()).isEqualTo(orderIds);
+        });
+    }
+
+    @Test
+    void epochThatOutgrowsTheLogBudgetEndsEarly() {
+        assertPasses(3, LONG_EPOCH_MS, 1 << 20, simulation -> {
+            long startTimeMs = getLeader(simulation).createReport().execution().timeMs();
+            simulation.workload.placeRestingOrders(12_000);
+
+            OperatorReport report = getLeader(simulation).createReport();
+            assertThat(report.snapshots().certifiedEpoch()).isPositive();
+            assertThat(report.log().baseIndex()).isPositive();
+            assertThat(report.execution().timeMs() - startTimeMs).isLessThan(LONG_EPOCH_MS - 1_000);
         });
     }
 

@@ -19,7 +19,12 @@ final class Scripts {
     private Scripts() {}
 
     static RunResult assertPasses(int operatorCount, long epochLengthMs, Consumer<Simulation> script) {
-        var shape = new Shape(operatorCount, List.of(1, 2), epochLengthMs, 100_000, 300_000, 16 << 20, 20);
+        return assertPasses(operatorCount, epochLengthMs, 16 << 20, script);
+    }
+
+    static RunResult assertPasses(
+            int operatorCount, long epochLengthMs, long logBudgetBytes, Consumer<Simulation> script) {
+        var shape = new Shape(operatorCount, List.of(1, 2), epochLengthMs, 100_000, 300_000, logBudgetBytes, 20);
         var trace = new StringWriter();
         try {
             RunResult result = Simulation.runScript(1, shape, PlantedBug.NONE, new PrintWriter(trace), script);
