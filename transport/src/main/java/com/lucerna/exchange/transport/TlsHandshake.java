@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * established links of an agent. A step never blocks, and owns the socket and this object until it completes.
  */
 final class TlsHandshake {
-    /** Holds at most one step for each socket, which bounds its queue. */
-    private static final Executor EXECUTOR = Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
-            Thread.ofPlatform().name("tls-handshake-", 0).daemon().factory());
+    // Each holds at most one step for each socket, which bounds its queue. They are separate so that a burst of clients
+    // cannot delay the link to a new leader.
+    private static final Executor CLIENT_EXECUTOR = createExecutor("tls-client-");
+    private static final Executor INTERNAL_EXECUTOR = createExecutor("tls-internal-");
 
     private static final int SCRATCH_BYTES = 2 * LinkBuffers.MAX_RECORD_BYTES;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(
@@ -48,9 +48,16 @@ final class TlsHandshake {
         this.isServer = isServer;
     }
 
+    private static Executor createExecutor(String threadPrefix) {
+        return Executors.newFixedThreadPool(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+                Thread.ofPlatform().name(threadPrefix, 0).daemon().factory());
+    }
+
     /** Advances as far as the received bytes allow, then calls {@code onComplete} on the pool's thread. */
     void startStep(Runnable onComplete) {
-        EXECUTOR.execute(() -> {
+        Executor executor = kind == LinkKind.CLIENT ? CLIENT_EXECUTOR : INTERNAL_EXECUTOR;
+        executor.execute(() -> {
             try {
                 advance();
             } catch (IOException | RuntimeException e) {
