@@ -11,6 +11,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.node.ObjectNode;
@@ -83,6 +84,14 @@ public final class TomlFiles {
             return prefix + exception.getCause().getMessage();
         }
         String message = exception.getOriginalMessage();
-        return message.startsWith("Missing ") ? "key " + key + " is missing or misspelled" : prefix + message;
+        if (message.startsWith("Missing ")) {
+            return "key " + key + " is missing or misspelled";
+        }
+        if (exception instanceof MismatchedInputException mismatch
+                && mismatch.getTargetType() != null
+                && mismatch.getTargetType().isPrimitive()) {
+            return prefix + "expected " + (mismatch.getTargetType() == boolean.class ? "true or false" : "an integer");
+        }
+        return prefix + message;
     }
 }

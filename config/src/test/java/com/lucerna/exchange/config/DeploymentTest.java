@@ -62,7 +62,8 @@ final class DeploymentTest {
             shard_count = 2    | shard_cuont = 2                  | shard_count is missing or misspelled
             faucet = false     | faucet = false;fauset = true     | unknown key registry.fauset
             port = 7000        | port = 70000                     | port=70000 is outside [1, 65535]
-            port = 7000        | port = 7000.5                    | key registry.port
+            port = 7000        | port = 7000.5                    | key registry.port: expected an integer
+            port = 7000        | port = ""                        | key registry.port: expected an integer
             port = 7000        | port 7000                        | lucerna.toml line 8
             format_version = 1 | format_version = 2               | format_version=2 is not supported
             """)
