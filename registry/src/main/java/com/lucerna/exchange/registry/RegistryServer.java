@@ -4,6 +4,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.telemetry.HttpServerLimits;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -21,25 +22,13 @@ public final class RegistryServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RegistryServer.class);
     private static final int BACKLOG = 1024;
 
-    static {
-        // The JDK's server reads its limits from system properties, once, when the first server is created.
-        Map.of(
-                        "sun.net.httpserver.nodelay", "true",
-                        "sun.net.httpserver.maxReqTime", "30",
-                        "sun.net.httpserver.maxRspTime", "60",
-                        "sun.net.httpserver.maxReqHeaderSize", "16384",
-                        // Beyond the default of 200, each poll of a client would cost a TLS handshake.
-                        "sun.net.httpserver.maxIdleConnections", "4096",
-                        "jdk.httpserver.maxConnections", "4096")
-                .forEach(System.getProperties()::putIfAbsent);
-    }
-
     private final RegistryRoutes routes;
     private final HttpsServer server;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
     public RegistryServer(Registry registry, InetSocketAddress address, SSLContext sslContext) {
         routes = new RegistryRoutes(registry);
+        HttpServerLimits.applyLimits();
         try {
             server = HttpsServer.create(address, BACKLOG);
         } catch (IOException e) {

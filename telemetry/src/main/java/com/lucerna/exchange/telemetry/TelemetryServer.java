@@ -19,11 +19,10 @@ import java.util.function.Supplier;
 
 /** Serves {@code /metrics}, {@code /health} and {@code /status} over unauthenticated, read-only HTTP. */
 public final class TelemetryServer implements AutoCloseable {
-    private static final int THREAD_COUNT = 2;
-
     private final HttpServer server;
-    private final ExecutorService executor = Executors.newFixedThreadPool(
-            THREAD_COUNT, Thread.ofPlatform().name("telemetry-", 0).daemon().factory());
+
+    /** A request occupies its thread while it is being received, so a fixed pool would let a few stalled ones block all. */
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
     /**
      * Binds {@code address} and starts serving. Both suppliers are called on HTTP threads.
@@ -33,6 +32,7 @@ public final class TelemetryServer implements AutoCloseable {
      */
     public TelemetryServer(
             InetSocketAddress address, Metrics metrics, BooleanSupplier isHealthy, Supplier<String> statusJson) {
+        HttpServerLimits.applyLimits();
         try {
             server = HttpServer.create(address, 0);
         } catch (IOException e) {

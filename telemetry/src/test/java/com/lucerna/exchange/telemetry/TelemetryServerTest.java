@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +60,23 @@ class TelemetryServerTest {
     }
 
     @Test
+    void answersWhileOtherRequestsAreStalled() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < 8; count++) {
+                sockets.add(new Socket(
+                        InetAddress.getLoopbackAddress(), server.getAddress().getPort()));
+                sockets.getLast().getOutputStream().write("GET /hea".getBytes(StandardCharsets.US_ASCII));
+            }
+            assertThat(fetch("/status").statusCode()).isEqualTo(200);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void putsEachValueInTheFirstBucketThatHoldsIt() {
         for (long value = 2; value < 100_000; value++) {
             int index = Histogram.getBucketIndex(value);
@@ -65,7 +87,9 @@ class TelemetryServerTest {
     private HttpResponse<String> fetch(String path) throws IOException, InterruptedException {
         try (HttpClient client = HttpClient.newHttpClient()) {
             URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
-            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+            return client.send(
+                    HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(10)).build(),
+                    HttpResponse.BodyHandlers.ofString());
         }
     }
 }
