@@ -33,10 +33,6 @@ public final class RunClock {
         return getRunNs() / 1e9;
     }
 
-    public double convertUnixMs(long unixTimeMs) {
-        return (unixTimeMs - startTimeMs) / 1e3;
-    }
-
     public void sleepUntil(double runSeconds) {
         sleepSeconds(runSeconds - getRunSeconds());
     }

@@ -88,7 +88,7 @@ public final class OrderPort extends FrameListener {
         status = latest;
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
         for (Shard shard : shards) {
-            // A shard is not to blame for the time in which this operator did not listen.
+            // The time in which this operator did not read does not count as the silence of a shard.
             shard.isHeard |= hasPaused || isReadingPaused || isNewLeader || !sequencer.isAccepting();
             checkShard(shard, nowNs);
             if (shard.link != null) {

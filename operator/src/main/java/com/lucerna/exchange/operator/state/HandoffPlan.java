@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.lucerna.exchange.checkpoint.Digest;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,7 +24,7 @@ public record HandoffPlan(
 
     /** Returns, in hexadecimal, the SHA-256 of the operators' raw public keys in the order of their ids. */
     public static String digestMembership(List<byte[]> publicKeys) {
-        MessageDigest digest = OutputChain.createSha256();
+        MessageDigest digest = Digest.createSha256();
         publicKeys.forEach(digest::update);
         return HexFormat.of().formatHex(digest.digest());
     }

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.operator.state;
 
+import com.lucerna.exchange.checkpoint.Digest;
 import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -14,21 +14,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class OutputChain {
     public static final int HASH_BYTES = 32;
 
-    private final MessageDigest digest = createSha256();
+    private final MessageDigest digest = Digest.createSha256();
     private final byte[] linkBytes = new byte[HASH_BYTES + 2 * Long.BYTES];
     private final UnsafeBuffer link = new UnsafeBuffer(linkBytes);
     private final UnsafeBuffer hash = new UnsafeBuffer(linkBytes, 0, HASH_BYTES);
 
     public OutputChain(byte[] initialHash) {
         hash.putBytes(0, initialHash);
-    }
-
-    static MessageDigest createSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the JDK has no algorithm=SHA-256", e);
-        }
     }
 
     /** Extends the chain by one entry, whose output records are {@code length} bytes of {@code outputs}. */

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.checkpoint.Digest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class OutputChainTest {
             chain.appendOutputs(position, 1000 + position, outputs, 1, position);
             var link = ByteBuffer.allocate(48 + position).order(ByteOrder.LITTLE_ENDIAN);
             link.put(expected).putLong(position).putLong(1000 + position).put(outputs, 1, position);
-            expected = OutputChain.createSha256().digest(link.array());
+            expected = Digest.createSha256().digest(link.array());
             assertThat(chain.copyHash()).isEqualTo(expected);
         }
     }
