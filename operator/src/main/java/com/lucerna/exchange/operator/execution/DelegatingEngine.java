@@ -22,6 +22,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public void prefetchBatches(DirectBuffer inputs, int offset, int length) {
+        delegate.prefetchBatches(inputs, offset, length);
+    }
+
+    @Override
     public int query(
             int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset) {
         return delegate.query(accountId, query, offset, length, reply, replyOffset);

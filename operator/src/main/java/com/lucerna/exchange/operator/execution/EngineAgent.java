@@ -1,12 +1,14 @@
 package com.lucerna.exchange.operator.execution;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.state.BacklogPrefetcher;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.StateMachine;
 import com.lucerna.exchange.telemetry.Counter;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
+import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
@@ -23,6 +25,12 @@ public final class EngineAgent implements Agent {
     private final NanoClock clock;
     private final Runnable wakeConsensus;
     private final LogEntry entry = new LogEntry();
+    private final LogEntry upcomingEntry = new LogEntry();
+    private final BacklogPrefetcher prefetcher = new BacklogPrefetcher();
+
+    @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated at each use.
+    private final IntFunction<@Nullable LogEntry> entryByDistance = this::peekEntry;
+
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
     private final Histogram executionNs;
     private final Histogram checkpointStallNs;
@@ -108,6 +116,7 @@ public final class EngineAgent implements Agent {
 
     private void applyEntry(StateMachine current, Slot slot) {
         long startNs = clock.nanoTime();
+        prefetcher.prefetchEntries(current.getEngine(), entryByDistance);
         slot.hasEffect = current.applyEntry(entry.wrap(slot.getInput(), 0, slot.inputLength), slot.getOutput());
         if (!slot.hasEffect || !entry.getKind().isEpochEnd()) {
             executionNs.recordValue(clock.nanoTime() - startNs);
@@ -119,6 +128,13 @@ public final class EngineAgent implements Agent {
             slot.frozenCluster = current.getState().copy();
             checkpointStallNs.recordValue(clock.nanoTime() - startNs);
         }
+    }
+
+    private @Nullable LogEntry peekEntry(int distance) {
+        Slot slot = pipeline.peekUnexecuted(distance);
+        return slot == null || slot.kind != Slot.Kind.ENTRY
+                ? null
+                : upcomingEntry.wrap(slot.getInput(), 0, slot.inputLength);
     }
 
     private int answerFeedQuery() {

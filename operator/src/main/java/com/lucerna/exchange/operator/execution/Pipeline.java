@@ -79,6 +79,12 @@ public final class Pipeline {
         return peekSlot(executed.getValue(), submitted.getValue());
     }
 
+    /** Returns the submitted slot that is {@code distance} after the next one to execute. */
+    @Nullable
+    Slot peekUnexecuted(int distance) {
+        return peekSlot(executed.getValue() + distance, submitted.getValue());
+    }
+
     public void markExecuted() {
         executed.increment();
     }

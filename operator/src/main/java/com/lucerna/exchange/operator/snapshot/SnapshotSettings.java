@@ -11,7 +11,7 @@ import com.lucerna.exchange.config.ConfigChecks;
  * @param ioBlockKib the largest disk request, which is the longest that a log sync can queue behind a snapshot
  */
 public record SnapshotSettings(int saveMibPerSecond, int serveMibPerSecond, int downloadMibPerSecond, int ioBlockKib) {
-    public static final SnapshotSettings DEFAULTS = new SnapshotSettings(50, 200, 400, 128);
+    public static final SnapshotSettings DEFAULTS = new SnapshotSettings(100, 200, 400, 128);
 
     public SnapshotSettings {
         ConfigChecks.checkRange("save_mib_per_second", saveMibPerSecond, 1, 100_000);
