@@ -143,13 +143,14 @@ class Scenarios:
             await self._context.wait_for_acknowledgment("beside an isolated leader")
             await asyncio.sleep(1)
 
-    async def cut_one_link(self) -> None:
-        """Two operators cannot reach each other, and both reach the rest."""
-        first, second = (await self._prepare_operators())[:2]
-        self._history.log_event(f"  block_links {first.name} {second.name}")
-        async with self.injector.block_links(list_links([first], [second])):
-            await self._context.wait_for_acknowledgment("with one link cut")
-            await self.hold_fault()
+    async def cut_single_links(self) -> None:
+        """Each follower in turn loses its link to the leader, and lags while the gateways still reach it."""
+        leader, *followers = await self.order_operators(self._deployment.operators, is_leader_first=True)
+        for follower in followers:
+            self._history.log_event(f"  block_links {leader.name} {follower.name}")
+            async with self.injector.block_links(list_links([leader], [follower])):
+                await self._context.wait_for_acknowledgment("with one link cut")
+                await asyncio.sleep(0.7)
 
     async def lose_disk_of_quorum(self) -> None:
         """P12: a bare majority acknowledges requests and goes down, and one of it returns without them.

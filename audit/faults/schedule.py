@@ -15,7 +15,7 @@ SCENARIO_WEIGHTS = {
     "stall_majority": 1,
     "cut_all_power": 1,
     "isolate_leader_with_gateway": 1,
-    "cut_one_link": 1,
+    "cut_single_links": 1,
     "lose_disk_of_quorum": 1,
     "fail_gateways": 1,
     "fail_registry": 1,

@@ -84,14 +84,9 @@ class Upgrades:
     async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
         await self._wait_until_ready()
         async with self._context.require_completion("upgrade", "an accepted announcement"):
-            if disturbance == self._leave_undisturbed:
-                start_s = time.monotonic()
-                await self._repeat_command("announce")
-                handoff_s = time.time()
-            else:
-                # The abort command needs the time to start a JVM.
-                handoff_s = await self._post_announcement(4 if disturbance == self._request_abort else 2)
-                start_s = time.monotonic()
+            # The abort command needs the time to start a JVM.
+            handoff_s = await self._post_announcement(4 if disturbance == self._request_abort else 2)
+        start_s = time.monotonic()
         name = "handoff" + disturbance.__name__
         self._history.faults[name] += 1
         self._history.log_event(f"fault {self._history.faults.total()}: {name}")

@@ -38,9 +38,9 @@ class Observer(Session):
         if len(self._pending) >= _MAX_PENDING_READS:
             return
         draw = self.generator.random()
-        if draw < 0.1:
+        if draw < 0.25:
             query = protocol.encode_book_query(self.generator.choice(MARKET_IDS), b"")
-        elif draw < 0.4 and self._trader.closed_order_id:
+        elif draw < 0.5 and self._trader.closed_order_id:
             query = protocol.encode_order_query(self._trader.closed_order_id)
         else:
             query = protocol.ACCOUNT_QUERY
