@@ -34,6 +34,8 @@ since two cannot certify one. Resetting the log to empty was rejected on paper: 
 ## Failures that were the simulator's
 
 - The health check waited for a trader to have no pending request, which a busy one on a slow network never has.
+- The first single fault could hit before the third operator had started, which left one of three up. That gap was
+  1,016 ms, of which 1 s is a starting operator's wait for an unreachable peer's snapshot list.
 - A slow disk's last wait outlasted the fault's repair and delayed the next election, which gave a gap of 312 ms.
 - A host rebooted in 280 ms, before the gateways had noticed the dead connection, and was then elected. A cluster now
   counts as healthy, for the next single fault, only once every operator reaches every gateway shard.

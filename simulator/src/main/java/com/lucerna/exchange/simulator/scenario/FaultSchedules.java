@@ -38,6 +38,8 @@ final class FaultSchedules {
                 .toList();
         Scheduler scheduler = simulation.environment.scheduler();
         AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+        // The set-up needs only a majority, and an operator that has not started yet would be a second fault.
+        simulation.waitUntilHealthy();
         for (int count = 0; count < SINGLE_FAULT_COUNT; count++) {
             SimulatedCluster cluster = simulation.getActiveCluster();
             cluster.saveDiskImages();
