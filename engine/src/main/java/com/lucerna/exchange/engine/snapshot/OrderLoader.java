@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -25,6 +26,7 @@ final class OrderLoader {
     private final ChunkBuffer buffer;
     private final Prefetcher prefetcher = new Prefetcher();
     private final long[] group = new long[GROUP_SIZE];
+    private final int[] levelIds = new int[GROUP_SIZE];
     private final long[] firstKeyByMarketId = new long[EngineLimits.MAX_MARKET_ID + 1];
     private long lastOpenOrderId;
 
@@ -131,17 +133,28 @@ final class OrderLoader {
                 group[groupSize++] = orders.getRecord(index);
                 Prefetcher.touchRecord(orders.getRecord(index));
             }
-            for (int i = 0; i < groupSize; i++) {
-                addToBook(group[i]);
-            }
+            addGroupToBooks(groupSize);
         } while (groupSize == GROUP_SIZE);
     }
 
-    private void addToBook(long order) {
-        getMarket(order).getBook(OrderRecord.getSide(order)).appendOrder(order);
-        if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
-            state.openOrders.addToPosition(order);
+    private void addGroupToBooks(int groupSize) {
+        for (int i = 0; i < groupSize; i++) {
+            levelIds[i] = getBook(group[i]).findLevelId(OrderRecord.PRICE_TICKS.get(group[i]));
+            state.markets.touchLevel(levelIds[i]);
         }
+        for (int i = 0; i < groupSize; i++) {
+            Prefetcher.touchRecord(orders.getRecord(state.markets.getLastOrderIndex(levelIds[i])));
+        }
+        for (int i = 0; i < groupSize; i++) {
+            getBook(group[i]).appendOrder(group[i]);
+            if (OrderRecord.hasAttribute(group[i], OrderRecord.REDUCE_ONLY)) {
+                state.openOrders.addToPosition(group[i]);
+            }
+        }
+    }
+
+    private BookSide getBook(long order) {
+        return getMarket(order).getBook(OrderRecord.getSide(order));
     }
 
     private long getBookKey(int index) {

@@ -7,10 +7,16 @@ public final class Arithmetic {
     public static final long MILLION = 1_000_000;
     public static final long BILLION = 1_000_000_000;
 
+    /** Its product with 10^6 fits int64. */
+    private static final long MAX_UNSPLIT_AMOUNT = 1L << 43;
+
     private Arithmetic() {}
 
     /** Returns ceil(amount * ppm / 10^6), for {@code amount >= 0} and {@code abs(ppm) <= 10^6}. */
     public static long scalePpmUp(long amount, int ppm) {
+        if (amount < MAX_UNSPLIT_AMOUNT && ppm >= 0) {
+            return (amount * ppm + MILLION - 1) / MILLION;
+        }
         return amount / MILLION * ppm + Math.ceilDiv(amount % MILLION * ppm, MILLION);
     }
 

@@ -16,7 +16,8 @@ public final class Market {
     public final long unit;
 
     private final Table table;
-    private final BookSide[] bookBySide;
+    private final BookSide bids;
+    private final BookSide asks;
     private final SortedIndex risingTriggers;
     private final SortedIndex fallingTriggers;
     private final SortedIndex longQueue;
@@ -25,13 +26,19 @@ public final class Market {
     private final long[] tierDeductions = new long[EngineLimits.MAX_TIERS];
     private final int[] tierPpms = new int[EngineLimits.MAX_TIERS];
     private int tierCount;
+
+    // Copies that spare the usual order the cache lines of the three arrays.
+    private int firstTierPpm;
+    private long secondTierMinNotional;
+
     private int minMarkTicks;
     private int maxMarkTicks;
 
     Market(Table table, long record, BookSide bids, BookSide asks, Table treeNodes, Table queueNodes) {
         this.table = table;
         this.record = record;
-        bookBySide = new BookSide[] {bids, asks};
+        this.bids = bids;
+        this.asks = asks;
         id = MarketRecord.MARKET_ID.get(record);
         unit = MarketRecord.computeUnit(
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
@@ -46,7 +53,7 @@ public final class Market {
     }
 
     public BookSide getBook(int side) {
-        return bookBySide[side];
+        return side == Sides.BUY ? bids : asks;
     }
 
     /** Returns the untriggered orders of one kind. The key is (trigger price times the kind's sign, order id). */
@@ -117,6 +124,9 @@ public final class Market {
     /** Returns the initial margin of {@code lots >= 0} at a mark. It never falls as either argument rises. */
     public long computeMargin(long lots, int markTicks) {
         long notional = getNotional(lots, markTicks);
+        if (notional < secondTierMinNotional) {
+            return Arithmetic.scalePpmUp(notional, firstTierPpm);
+        }
         int tier = tierCount - 1;
         while (tier > 0 && tierMinNotionals[tier] > notional) {
             tier--;
@@ -154,5 +164,7 @@ public final class Market {
                     : tierDeductions[i - 1]
                             + Arithmetic.scalePpmDown(tierMinNotionals[i], tierPpms[i] - tierPpms[i - 1]);
         }
+        firstTierPpm = tierPpms[0];
+        secondTierMinNotional = tierCount > 1 ? tierMinNotionals[1] : Long.MAX_VALUE;
     }
 }

@@ -44,7 +44,16 @@ final class InputBuffer {
 
     /** Returns the number of messages in the list at {@code list}, or -1 if its framing is broken. */
     int countMessages(long list, int length) {
-        return MessageList.countMessages(bytes, (int) (list - address), length);
+        // Like MessageList.countMessages, without its bounds checks: a length that the end cuts off lies in the slack.
+        long end = list + length + MessageList.LENGTH_BYTES;
+        long message = list + MessageList.LENGTH_BYTES;
+        int messageCount = 0;
+        for (;
+                message < end && WireFields.ITEM_LENGTH.get(message) >= Messages.HEADER_BYTES;
+                message = WireFields.getNextMessage(message)) {
+            messageCount++;
+        }
+        return message == end ? messageCount : -1;
     }
 
     /** Like {@link #countMessages}, for the Bytes field that ends a well-formed message. */
