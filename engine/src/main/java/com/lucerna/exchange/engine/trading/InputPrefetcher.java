@@ -44,9 +44,11 @@ final class InputPrefetcher {
     private final KnownOrders knownOrders;
     private final Table orders;
     private final MakerPrefetcher makers;
+    private final ResultPrefetcher results;
     private final Prefetcher prefetcher = new Prefetcher();
 
     private final long[] frameSessions = new long[CAPACITY];
+    private final long[] frameMessages = new long[CAPACITY];
     private int frameCount;
     // New orders.
     private final long[] placeMessages = new long[CAPACITY];
@@ -75,6 +77,7 @@ final class InputPrefetcher {
         knownOrders = state.knownOrders;
         orders = knownOrders.table;
         makers = new MakerPrefetcher(state, CAPACITY);
+        results = new ResultPrefetcher(sessions.results, CAPACITY);
     }
 
     /** Prefetches for at least one input of a well-framed list, and returns the first that it left out. */
@@ -87,21 +90,29 @@ final class InputPrefetcher {
         touchIndexSlots();
         touchDirectoriesAndBooks();
 
-        makers.advanceTakers();
+        advanceWalks();
         touchOrders();
         touchPositions();
 
-        makers.advanceTakers();
+        advanceWalks();
         followIdChains();
 
-        makers.advanceTakers();
+        advanceWalks();
         touchNeighbours();
         touchLevels();
 
-        makers.advanceTakers();
+        advanceWalks();
         touchListTails();
-        makers.advanceTakers();
+        advanceWalks();
+        while (results.advanceWalks()) {
+            // Each pass overlaps the misses of the longest lists.
+        }
         return nextInput;
+    }
+
+    private void advanceWalks() {
+        makers.advanceTakers();
+        results.advanceWalks();
     }
 
     private long collectCommands(long firstInput, long endAddress) {
@@ -117,6 +128,7 @@ final class InputPrefetcher {
             }
             long session = sessions.getSessionOrZero(WireFields.SESSION_ID.get(frame));
             Prefetcher.touchRecord(session);
+            frameMessages[frames] = frame;
             frameSessions[frames++] = session;
             long frameEnd = frame + WireFields.ITEM_LENGTH.get(frame);
             long message = frame + WireFields.FIRST_COMMAND_OFFSET;
@@ -140,10 +152,7 @@ final class InputPrefetcher {
         for (int i = 0; i < frameCount; i++) {
             long session = frameSessions[i];
             Prefetcher.touchRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
-            Prefetcher.touchRecord(
-                    sessions.results.getRecord(SessionRecord.RESULTS.head().get(session)));
-            Prefetcher.touchRecord(
-                    sessions.results.getRecord(SessionRecord.RESULTS.tail().get(session)));
+            results.addFrame(frameMessages[i], session);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -43,6 +44,18 @@ final class MarginCalculator {
         return indexChange == 0
                 ? 0
                 : Arithmetic.scalePpbUp(PositionRecord.LOTS.get(position) * market.unit, indexChange);
+    }
+
+    /** Starts loading what {@link #evaluateAccount} and {@link #computeInitialMargin} read. */
+    void prefetchPositions(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        for (int marketId = 1, maxMarketId = markets.getMaxMarketId(); marketId <= maxMarketId; marketId++) {
+            Prefetcher.touchRecord(accounts.getPosition(accountId, marketId));
+        }
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Prefetcher.touchField(accounts.getPosition(accountId, marketId), PositionRecord.RANKING_NUMBER);
+        }
     }
 
     /** Computes the exact values in O(nonzero positions), and renews the account's bounds of them. */
@@ -116,6 +129,7 @@ final class MarginCalculator {
                 && getMinEquity(account) >= AccountRecord.MAX_INITIAL_MARGIN.get(account)) {
             return true;
         }
+        prefetchPositions(account);
         int markTicks = market.getMarkTicks();
         long addedMargin = market.computeMargin(newLots, markTicks) - market.computeMargin(oldLots, markTicks);
         evaluateAccount(account);

@@ -34,6 +34,7 @@ final class SummaryQueries {
 
     MessageEncoderFlyweight describeAccount(int accountId) {
         long account = accounts.getAccount(accountId);
+        margin.prefetchPositions(account);
         int shownCount = 0;
         int openOrderCount = 0;
         for (Market market : state.markets.getListedMarkets()) {
