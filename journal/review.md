@@ -51,3 +51,9 @@ All were found by reading and have no test.
   requests (4,000) found nothing.
 - 104 variants of `lucerna.toml`, a cluster file, `settings.toml` and a workload (encodings, line ends, spacing, quoting)
   gave no misread and no crash. One message named a Jackson option and now names the expected type.
+
+## Follow-up
+
+Two of the open findings were then closed without a test of their own. The web API's timeouts now fire on the session
+thread. Public REST calls are limited to 500 a second at each gateway, half of the administrator's read budget; stream
+subscriptions are not.

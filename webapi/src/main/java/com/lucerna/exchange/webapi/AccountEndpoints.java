@@ -4,14 +4,12 @@ import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads balances, positions and fills. */
 final class AccountEndpoints {
-    private static final long FILL_FEED_TIMEOUT_MS = 1_000;
     private static final int DEFAULT_TRADE_COUNT = 500;
     private static final int MAX_TRADE_COUNT = 1_000;
 
@@ -97,8 +95,7 @@ final class AccountEndpoints {
                         .readStatistics()
                         // The account read fails for a key without the read scope.
                         .thenCombine(account.session.readAccount(), (statistics, _) -> statistics.position())
-                        .thenCompose(position ->
-                                fills.waitForPosition(position).orTimeout(FILL_FEED_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+                        .thenCompose(position -> waitForFills(account, position))
                         .thenApply(_ -> Json.createArray(fills
                                 .listFills(
                                         account.session.getSession().getAccountId(),
@@ -111,6 +108,11 @@ final class AccountEndpoints {
                                         isFromStart)
                                 .stream()
                                 .map(fill -> formatFill(fill, market)))));
+    }
+
+    private CompletableFuture<Boolean> waitForFills(WebAccount account, long position) {
+        CompletableFuture<Boolean> arrival = fills.waitForPosition(position);
+        return account.timeouts.limitWait(arrival).whenComplete((_, _) -> arrival.cancel(false));
     }
 
     private ObjectNode formatFill(Fill fill, Market market) {

@@ -18,7 +18,6 @@ final class AccountSessions {
     private static final long MAX_RECEIVE_WINDOW_MS = 5_000;
 
     private static final long MAX_CLOCK_LEAD_MS = 1_000;
-    private static final long LOGIN_TIMEOUT_MS = 900;
     private static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(5);
 
     private final Int2ObjectHashMap<WebAccount> accountsByKeyId = new Int2ObjectHashMap<>();
@@ -72,8 +71,7 @@ final class AccountSessions {
                 existing == null || existing.session.getSession().isClosed() ? accountFactory.apply(key) : existing;
         accountsByKeyId.put(key.keyId(), account);
         account.lastUseMs = clock.time();
-        return CallTimeouts.limitWait(account.session.getFirstLogin(), LOGIN_TIMEOUT_MS)
-                .thenApply(_ -> account);
+        return account.timeouts.limitWait(account.session.getFirstLogin()).thenApply(_ -> account);
     }
 
     private void checkSignature(ApiCall call, ApiKey key) {

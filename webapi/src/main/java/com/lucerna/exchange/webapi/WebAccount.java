@@ -7,16 +7,17 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The session that this gateway holds for one API key. */
 final class WebAccount {
     final ApiKey key;
     final AsyncSession session;
     final UserStream stream;
+    final CallTimeouts timeouts;
     long lastUseMs;
 
-    WebAccount(SessionGroup group, SessionOptions options, UserStream stream) {
+    WebAccount(SessionGroup group, SessionOptions options, UserStream stream, CallTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.key = options.apiKey();
         this.stream = stream;
         this.session = new AsyncSession(group, options, stream);
@@ -25,13 +26,12 @@ final class WebAccount {
 
     /** Returns the user data stream once it runs, or fails if the key may not read it. */
     CompletableFuture<UserStream> waitForStream() {
-        return CallTimeouts.limitWait(stream.getFirstSubscription(), TimeUnit.SECONDS.toMillis(1))
-                .thenApply(isAccepted -> {
-                    if (!isAccepted) {
-                        throw ApiException.fromResultCode(ResultCode.NOT_PERMITTED);
-                    }
-                    return stream;
-                });
+        return timeouts.limitWait(stream.getFirstSubscription()).thenApply(isAccepted -> {
+            if (!isAccepted) {
+                throw ApiException.fromResultCode(ResultCode.NOT_PERMITTED);
+            }
+            return stream;
+        });
     }
 
     long getLogTimeMs() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochClock;
@@ -12,13 +13,20 @@ import tools.jackson.databind.JsonNode;
 
 /** Routes calls to their endpoints. It and everything that it holds are used only on the session thread. */
 final class WebApi {
+    /** Public reads draw on the read budget of the administrator's account, and must leave it some. */
+    private static final int MAX_PUBLIC_CALLS_PER_SECOND = 500;
+
     private final Map<String, Function<ApiCall, CompletableFuture<JsonNode>>> routes = new HashMap<>();
     private final PublicData publicData;
     private final AccountSessions accounts;
+    private final EpochClock clock;
+    private long publicCallSecond;
+    private int publicCallCount;
 
     WebApi(PublicData publicData, AccountSessions accounts, String quoteAsset, EpochClock clock) {
         this.publicData = publicData;
         this.accounts = accounts;
+        this.clock = clock;
 
         var markets = new MarketEndpoints(publicData, quoteAsset, clock);
         addPublic("GET /fapi/v1/ping", _ -> completedFuture(Json.createObject()));
@@ -59,7 +67,21 @@ final class WebApi {
     }
 
     private void addPublic(String route, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
-        routes.put(route, call -> endpoint.apply(call.parameters()));
+        routes.put(route, call -> {
+            countPublicCall();
+            return endpoint.apply(call.parameters());
+        });
+    }
+
+    private void countPublicCall() {
+        long second = TimeUnit.MILLISECONDS.toSeconds(clock.time());
+        publicCallCount = second == publicCallSecond ? publicCallCount + 1 : 1;
+        publicCallSecond = second;
+        if (publicCallCount > MAX_PUBLIC_CALLS_PER_SECOND) {
+            throw new ApiException(
+                    ApiException.TOO_MANY_REQUESTS,
+                    "This gateway answers " + MAX_PUBLIC_CALLS_PER_SECOND + " public calls a second; use the streams.");
+        }
     }
 
     private void addSigned(String route, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>> endpoint) {

@@ -48,11 +48,13 @@ public final class WebApiExtension implements GatewayExtension {
         stopActions.push(() -> FillHistoryFile.save(fills, fillsFile));
         var thread = new SessionThread(deployment.getAuthorityCertificateFile());
         stopActions.push(thread::close);
+        var timeouts =
+                new CallTimeouts(task -> thread.submitTask(_ -> CompletableFuture.runAsync(task, Runnable::run)));
         var exchangeMetrics = new ExchangeMetrics(metrics);
         var executor = new ApiExecutor(
                 thread,
                 ExchangeClient.awaitResult(thread.submitTask(group -> CompletableFuture.completedFuture(
-                        createApi(deployment, gatewayIndex, settings, group, fills)))));
+                        createApi(deployment, gatewayIndex, settings, group, fills, timeouts)))));
         var gateway = deployment.exchange().getGateway(gatewayIndex);
         var server = new WebServer(
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
@@ -69,7 +71,12 @@ public final class WebApiExtension implements GatewayExtension {
     }
 
     private static WebApi createApi(
-            Deployment deployment, int gatewayIndex, WebSettings settings, SessionGroup group, FillHistory fills) {
+            Deployment deployment,
+            int gatewayIndex,
+            WebSettings settings,
+            SessionGroup group,
+            FillHistory fills,
+            CallTimeouts timeouts) {
         byte[] masterSecret =
                 SecretFiles.readSecret(deployment.getMasterSecretFile(Deployment.getGatewayName(gatewayIndex)));
         List<InetSocketAddress> gateways = DeploymentClients.listGateways(deployment, gatewayIndex);
@@ -83,7 +90,8 @@ public final class WebApiExtension implements GatewayExtension {
                 key -> new WebAccount(
                         group,
                         optionsFactory.apply(key),
-                        new UserStream(publicData.getCatalog(), settings.quoteAsset(), clock)),
+                        new UserStream(publicData.getCatalog(), settings.quoteAsset(), clock),
+                        timeouts),
                 clock,
                 settings.maxSessions());
         return new WebApi(publicData, accounts, settings.quoteAsset(), clock);
