@@ -178,6 +178,10 @@ class Scenarios:
                         await asyncio.sleep(0.1)
             # Longer than the 2 s after which a recovery stops waiting for answers, and than its repeat.
             await self._check_outage("P12", 5)
+            if fault == injector.wipe_disks and await returning.is_healthy():
+                self._history.report_violation(
+                    "P12", f"server={returning.name} votes, although it cannot have caught up"
+                )
 
     async def fail_gateways(self) -> None:
         count = self._generator.choice((1, 1, len(self._deployment.gateways)))
