@@ -80,3 +80,65 @@ Caching exact totals by mark version would recompute a trader's 80 cold position
 scan would read every position each second. An account instead caches bounds over an envelope of 1/64 around each mark.
 They survive ordinary ticks, a cancel need not update them, and the scan reads only the account record. An account within
 about 1.6% of its gross notional from a limit pays the exact O(positions) check. The exact cache was not built.
+
+## Second round: a log of the real workload
+
+The load average was 80 to 320 throughout, so again only figures within a row compare.
+
+**Roofline.** A C loop prefetches 1,280 random lines of 1 GiB, then uses each after ten dependent multiplications. In ns a
+line, over three runs:
+
+| Method | Prefetch | Use |
+| --- | --- | --- |
+| The line is in L1 already | 0 | 15-23 |
+| A store, as the engine does | 16-27 | 28-32 |
+| A load | 21-28 | 26-37 |
+| `prefetcht0` | 10-21 | 25-36 |
+| `prefetcht0` or a store, interleaved with the use of the previous window | 0 | 41-64 |
+
+So a cold line costs about 30 ns more than a hot one whatever the method, and overlapping the prefetch with work gains
+nothing. A native prefetch instruction was therefore not built. At 8 to 13 cold lines a command, memory alone takes 240 to
+390 ns under this contention, against 250 ns for 4 million/s. Only a layout that touches fewer lines can reach the target.
+Instructions could not be counted: the machine has no hardware counters.
+
+**Wrong guess: the synthetic mixes show where the time goes.** A profile of `lucerna replay` on a cluster's log of the
+reference workload put 18% in freeing confirmed results and 20% in exact margin checks, which are 5% and under 2% in the
+synthetic reference mix. Three messages in 100 fail the cached bounds, mostly from accounts at their margin limit.
+
+Five builds replayed that log (7.3 million messages in entries of 22, on 16 million orders) in turn in one process. Each row
+adds to the one above; the figures are ns a message in each third of the log.
+
+| Change | ns a message |
+| --- | --- |
+| Before | 1119, 1174, 1171 |
+| `prefetchBatches` over a backlog; the exact initial margin skips unused markets; the caps | 853, 892, 883 |
+| Books and the first tier in `Market`'s own fields; counting messages without bounds checks | 928, 950, 914 |
+| Walk confirmed results in the prefetch stages, from both ends | 744, 795, 752 |
+| Prefetch an account's positions with stores before an exact check | 624, 669, 626 |
+
+`prefetchBatches` alone took batches of 20 from 638 to 480 ns. The third row showed no consistent gain; two copies of one
+build differed by 4%. Touching the output buffer ahead gained nothing, even with another core reading it (275 and 276 ns),
+and was dropped.
+
+Not tried: results in contiguous blocks; an exact margin cache for accounts at their limit; prefetching forgotten orders.
+
+## Restore
+
+A first touch of memory costs 4.2 s a GiB on this machine. Seconds to restore 16 million orders from memory, in alternating
+processes on 4 shared cores:
+
+| Change | Runs |
+| --- | --- |
+| Before | 15.1, 14.9, 15.2 |
+| Three threads take the page faults; the sort buffer stays mapped | 10.5, 9.1, 10.2 |
+| Books built one market at a time, the id index built once, accounts prefetched | 8.0, 9.3, 11.8 |
+| Varints a word at a time | 7.8, 11.2, 7.5; encoding did not change measurably either |
+
+I had removed the prefetch of levels, expecting one market's levels to stay in L2. They did not (18% of the profile), so it
+is back. With it, a last alternation gave 20.5, 16.8 and 12.4 s before and 6.7, 6.4 and 5.9 s after. Decoding still runs on
+one thread.
+
+## Determinism run
+
+It ran on commit 6eae76f or a working copy shortly after it, before this round. Its log ends at 650 million fills with equal
+digests; the process ended there without a message, short of the billion.

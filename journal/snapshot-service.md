@@ -45,3 +45,13 @@ downloads a later snapshot if one exists. Unit and process tests cover the chang
 
 A rejoin still replays the log since the last epoch end. With ten-minute epochs at peak load that is up to 120 million
 messages, which no replay rate measured here brings within 30 s.
+
+## Faster replay
+`lucerna replay` read, executed, hashed and took page faults on one thread. It now uses one for each, and prefetches across
+entries. With the engine changes in `engine-speed.md`, alternating on 4 cores at a load average of 140 to 260, 7.3 million
+messages on 16 million orders ran at 758,000, 698,000 and 769,000/s before and 1,180,000, 1,181,000 and 1,164,000/s after,
+to the same digest. The threads were not measured by themselves.
+
+The wiped-follower run was repeated once, at a load average above 300. The follower voted again 8.2 s after its restart,
+once it had the log. The run was cut off about 13 s after that restart with 302 of 430 MB downloaded and loaded, so the
+time until it is under 1 s behind is still not measured. One thread receives, hashes, writes and decodes the chunks.
