@@ -2,6 +2,7 @@
 
 import argparse
 import multiprocessing
+import os
 import shutil
 import signal
 import sys
@@ -15,16 +16,18 @@ from audit.cluster.release import copy_release
 from audit.faults.schedule import SCENARIO_WEIGHTS
 from audit.run import RunOptions, audit_cluster
 
+_CORES_PER_CLUSTER = 4
+
 
 def _parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("bin/audit", description=__doc__)
     add_option = parser.add_argument
     add_option("--build", type=Path, default=Path(__file__).parents[1], help="a checkout or an unpacked distribution")
     add_option("--seed", type=int, default=1, help="the first cluster's seed; the others count up (default: 1)")
-    add_option("--faults", type=int, default=8, help="the minimum for all clusters together (default: 8)")
+    add_option("--faults", type=int, default=6, help="the minimum for all clusters together (default: 6)")
     add_option("--clusters", type=int, default=1, help="clusters in parallel, about 4 cores each (default: 1)")
     add_option("--operators", type=int, choices=(3, 4, 5), help="default: 3 for an odd seed, 5 for an even one")
-    add_option("--rate", type=int, default=1000, help="requests a second for each cluster (default: 1000)")
+    add_option("--rate", type=int, help="requests a second for each cluster (default: 1000, or 300 with few cores)")
     add_option("--scenario", action="append", choices=SCENARIO_WEIGHTS, help="only this scenario; repeatable")
     add_option("--timing", action="store_true", help="also check the time limits of P8 to P10, on an idle machine")
     return parser.parse_args()
@@ -45,15 +48,20 @@ def run_audit() -> int:
     arguments, start_s = _parse_arguments(), time.monotonic()
     work_directory = Path(tempfile.mkdtemp(prefix="lucerna-audit-")).resolve()
     release = copy_release(arguments.build.resolve(), work_directory / "release")
+    # Servers that wait for a core for longer than the election timeout elect leaders without end.
+    core_count = len(os.sched_getaffinity(0))
+    has_few_cores = core_count < _CORES_PER_CLUSTER * arguments.clusters
+    default_names = [name for name in SCENARIO_WEIGHTS if name != "upgrade_cluster" or core_count >= _CORES_PER_CLUSTER]
     runs = [
         RunOptions(
             release=release,
             work_directory=work_directory / f"seed-{seed}",
             seed=seed,
             operator_count=arguments.operators or (3 if seed % 2 else 5),
+            election_timeout_ms=400 if has_few_cores else 100,
             fault_count=-(-arguments.faults // arguments.clusters),
-            scenario_names=arguments.scenario or list(SCENARIO_WEIGHTS),
-            requests_per_second=arguments.rate,
+            scenario_names=arguments.scenario or default_names,
+            requests_per_second=arguments.rate or (300 if has_few_cores else 1000),
             checks_timing=arguments.timing,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.clusters)

@@ -32,6 +32,7 @@ class RunOptions:
     work_directory: Path
     seed: int
     operator_count: int
+    election_timeout_ms: int
     fault_count: int
     scenario_names: list[str]
     requests_per_second: int
@@ -113,7 +114,9 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
 async def _audit_cluster(options: RunOptions, history: History) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    deployment = Deployment(options.release, options.work_directory, options.operator_count)
+    deployment = Deployment(
+        options.release, options.work_directory, options.operator_count, options.election_timeout_ms
+    )
     registry = Registry(deployment.registry.ports[0], deployment.tls)
     context = Context(deployment, registry, history, options.seed, options.checks_timing)
     try:

@@ -1,0 +1,56 @@
+# The black-box audit
+
+A model that had written none of the product wrote `bin/audit` from the requirements and `docs/`. The findings below are
+model-labelled. It read Java source for the first documentation gap below, and after the audit was written, to plant bugs and
+diagnose findings.
+
+## Design choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to find a lost or repeated order | Client order ids; the account feed; order ids | Order ids, which are consecutive. A client order id makes the engine reject the second execution and so hides it, and feeds may have marked gaps |
+| Power loss and disk faults | SIGKILL alone; ext4 on a loop device; FUSE; `LD_PRELOAD` | `LD_PRELOAD`, chosen without trying the others. A kill keeps the page cache, so it cannot find a missing sync; loop devices and FUSE need root. The price is that directory operations are never undone |
+| Clock jumps | libfaketime; the same library | The same library: seven lines, and one dependency fewer. libfaketime was not tried |
+| Ports | `--base-port 0`; a reserved block | A block below the ephemeral range. A stopped server's ephemeral port can be taken by any connection, and the relays must know a future cluster's ports |
+
+## Findings
+
+1. **A standby cluster never recovered from an outage** (liveness; fixed). Green was killed for 20 s, and blue pruned the
+   entries that it needed. Green then asked for a snapshot at or after its own log's base index. Blue's snapshots have no
+   index in green's log, so none qualified once green had pruned. The upgrade could only be restarted with a new
+   generation. Now a request for a position beyond the loaded state accepts a snapshot of the source cluster, which
+   continues from the log's base. The simulator's `UpgradeTest` has the case, and fails without the fix.
+2. **The key files and the derivation of API secrets were undocumented**, so no administration client could be written
+   from the docs. Added to `docs/protocol.md`. Everything else in the protocol and settlement pages was enough: the
+   first run of the client passed.
+3. **A restarted operator warms up the compiler before it joins**, and is out of the quorum meanwhile. On saturated cores
+   with C1 a restart took 43 s. `-Dlucerna.warmup=false` skips it; the default is unchanged.
+4. **`upgrade announce` without `--epoch` races with the epoch's end.** With 2 s epochs on an overloaded machine, the
+   epoch had nearly always begun before the announcement was logged. Each such handoff aborted safely, but three clusters
+   completed none in 120 s, which the audit reported. The audit now posts announcements two epochs ahead itself. The
+   command is unchanged: with ten-minute epochs the race is rare, and a repeat succeeds.
+
+## Planted bugs
+
+| Patch | Found as |
+| --- | --- |
+| `acknowledge-before-sync` | P1: a result while two of three disks were stalled |
+| `unsynced-log` | P1, in the same way |
+| `resend-executed-twice` | P2: a withdrawn total above the sum of the acknowledged withdrawals |
+| `vote-from-wiped-disk` | P12: a result while the only holder of acknowledged orders was down |
+| `stale-read` | P4: a book page at position 52 after an acknowledgment at 57 |
+| `double-payment` | P7: a wallet was paid 5.04 for proofs of 3.33 |
+| `dropped-event` | P3: sequence 501 after 499 |
+
+Two were missed at first:
+
+- `stale-read`: the follower that served book pages never lagged. The scenario that cut one random link now cuts each
+  follower's link in turn, and a quarter of the reads are book pages.
+- `vote-from-wiped-disk`: the first patch had no effect, because a second check marked the disk as damaged. The corrected
+  one was found as P2 only, so the scenario now also requires the wiped operator to be unhealthy. It wipes the gateways
+  too, whose watermarks would otherwise mask the bug.
+
+## Runs
+
+All ran on a 32-core machine that other work kept at a load average of 100 to 300.
+
