@@ -27,8 +27,13 @@ that script this arrangement and randomize the rest failed 9 of their first 800 
 | P8 | All requests of a busy client expired after a jump of log time | Only idle connections got heartbeats, which carry the time | Every connection gets them |
 | P8 | A follower kept a lost entry forever | The leader had pruned the entry that should replace it | The follower truncates it and fetches a snapshot |
 | P8 | A follower of a new cluster never caught up | It had pruned behind an imported checkpoint, whose log entry no gateway had witnessed and a rollback replaced | It takes the leader's term for its base entry |
+| P8 | A new cluster stopped importing after `COMMIT` | Both followers restored a snapshot whose lost log index lay beyond the new leader's log, and their replies kept that leader's quorum | Such replies do not count for check-quorum, so the followers elect one of them |
 
-The first fix for the last bug made the follower wait for a later snapshot. That deadlocked when three of five waited,
+The last two have one root that remains: no gateway witnesses a new cluster's log before the handoff, so the log index
+stored with an imported snapshot can be lost in a rollback. Locating imported snapshots by input position alone would
+remove it.
+
+The first fix for the replaced base entry made the follower wait for a later snapshot. That deadlocked when three of five waited,
 since two cannot certify one. Resetting the log to empty was rejected on paper: the node would then vote for any log.
 
 ## Failures that were the simulator's

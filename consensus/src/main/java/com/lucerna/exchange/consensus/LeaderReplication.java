@@ -172,7 +172,10 @@ final class LeaderReplication {
         }
         follower.incarnation = reply.incarnation();
         follower.isVoter |= reply.isRecovered() == Flag.YES;
-        follower.lastReplyNs = state.getNowNs();
+        // Followers whose snapshots lie beyond this log cannot follow it, so check-quorum does not count them.
+        if (reply.status() != AppendStatus.PRUNED) {
+            follower.lastReplyNs = state.getNowNs();
+        }
         if (reply.status() == AppendStatus.MISMATCH) {
             probeAfter(follower, state.findLastIndexAtOrBelowTerm(reply.resumeIndex(), reply.resumeTerm()));
         } else if (reply.status() == AppendStatus.PRUNED) {

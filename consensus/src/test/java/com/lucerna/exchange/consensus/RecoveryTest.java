@@ -135,6 +135,20 @@ class RecoveryTest {
     }
 
     @Test
+    void leaderStepsDownIfMajorityHasSnapshotsBeyondItsLog() {
+        cluster.hasRolledBackDisk = true;
+        long term = cluster.getRaft(leaderId).getTerm();
+        cluster.getRaft(followerId).setElectable(false);
+        cluster.getRaft(laggingId).setElectable(false);
+
+        cluster.getRaft(followerId).onSnapshotInstalled(1000, term - 1);
+        cluster.getRaft(laggingId).onSnapshotInstalled(1000, term - 1);
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() == RaftNode.NO_NODE))
+                .isLessThan(200);
+    }
+
+    @Test
     void floorOfFailedPeerDoesNotBlockMajority() {
         cluster.isolate(leaderId);
         cluster.propose(leaderId);
