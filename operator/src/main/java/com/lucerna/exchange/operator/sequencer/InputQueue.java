@@ -58,6 +58,10 @@ final class InputQueue {
         return true;
     }
 
+    boolean hasFullBatch() {
+        return !closedLengths.isEmpty();
+    }
+
     int getQueuedBytes() {
         return endOffset - startOffset;
     }

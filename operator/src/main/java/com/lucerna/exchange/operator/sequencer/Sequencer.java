@@ -26,7 +26,11 @@ public final class Sequencer {
     /** Blue measures green's lag in log time, which must therefore advance while a handoff is announced. */
     private static final long ANNOUNCED_BATCH_INTERVAL_MS = 5;
 
-    private static final int MAX_OUTSTANDING_EMPTY_BATCHES = 8;
+    /** Beyond this, inputs wait and form a larger batch, which costs less and is not acknowledged any later. */
+    private static final int MAX_OUTSTANDING_PARTIAL_BATCHES = 32;
+    /** Every batch runs one slice of pending work, so small batches would queue slices faster than they execute. */
+    private static final int MAX_OUTSTANDING_SLICES = 3;
+
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final OperatorSettings settings;
@@ -140,16 +144,19 @@ public final class Sequencer {
     }
 
     private boolean isBatchDue(ClusterState state, long timeMs) {
+        EngineOutlook outlook = replica.getOutlook();
+        if (appender.getOutstandingCount()
+                >= (outlook.hasPendingWork() ? MAX_OUTSTANDING_SLICES : MAX_OUTSTANDING_PARTIAL_BATCHES)) {
+            return inputs.hasFullBatch();
+        }
         if (inputs.getQueuedBytes() > 0 || reads.needsEntry()) {
             return true;
         }
-        EngineOutlook outlook = replica.getOutlook();
         long intervalMs =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? ANNOUNCED_BATCH_INTERVAL_MS : IDLE_BATCH_INTERVAL_MS;
         boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
                 && (state.getTimeMs() < outlook.getNextDeadlineMs() || appender.getOutstandingCount() == 0);
-        return appender.getOutstandingCount() < MAX_OUTSTANDING_EMPTY_BATCHES
-                && (outlook.hasPendingWork() || isTimerDue || timeMs - state.getTimeMs() >= intervalMs);
+        return outlook.hasPendingWork() || isTimerDue || timeMs - state.getTimeMs() >= intervalMs;
     }
 
     private void queueDeposits() {
