@@ -1,0 +1,34 @@
+# How the new cluster follows the old one
+
+**Problem.** Green must execute blue's history exactly, at several times the live rate, survive its own faults meanwhile,
+and take over within milliseconds.
+
+- **The input position is in each entry's header.** Green appends blue's entries unchanged, and the state machine skips a
+  position that it already covers. So green's operators may start from different checkpoints, and one whose checkpoint is
+  too old loads a later one. Naming the checkpoint in green's configuration was rejected: blue may prune it before green
+  has started. The cost is 8 bytes an entry.
+- **Each entry names its generation.** After `COMMIT` the state's generation is green's, so blue's later entries have no
+  effect without any further rule.
+- **Exported entries carry 8 bytes of blue's output hash**, from a ring of the last million. Older entries carry none,
+  which delays the detection of a divergence but cannot hide one, because the hash is a chain. The report at `SEAL`
+  compares all 32 bytes.
+- **Green imports from a follower**, so that blue's leader sends nothing more. It costs one hop in the pause. Green changes
+  its source after 20 ms of silence while a handoff is announced.
+- **Aborted ids stay in the state.** A new leader with a stale answer from the registry could otherwise announce an id
+  again for which an `ABORT` certificate exists.
+- **Lag is measured in log time**, and blue appends a batch every 5 ms while a handoff is announced. One comparison then
+  covers both a slow green and an old report.
+
+## Measurements
+| Run | `SEAL` committed on blue to `COMMIT` on green |
+| --- | --- |
+| No load, a busy machine, cold classes and string concatenation through `invokedynamic` | 29 ms |
+| 200,000/s, a machine with a load average of 57, classes preloaded, inline concatenation | 17 ms |
+| 200,000/s, an idle machine | 7 ms |
+
+In the last run green replayed 986,000 messages/s, with 2 million resting orders.
+
+## Found by the simulator
+After a handoff the gateways no longer witness blue, so one rolled-back blue disk and one operator down could lose
+`COMMIT`; blue then logged `ABORT` and led again. An operator now also retires when a successor reports that it is active
+or the registry confirms one.
