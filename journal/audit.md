@@ -52,5 +52,24 @@ Two were missed at first:
 
 ## Runs
 
-All ran on a 32-core machine that other work kept at a load average of 100 to 300.
+All ran on a 32-core machine that other work kept at a load average of 75 to 300, unless stated.
 
+| Run | Faults | Acknowledged | Time | Outcome |
+| --- | --- | --- | --- | --- |
+| Seeds 11-12, first version | 13 | | | Finding 1; then stopped |
+| Seeds 11-14 | 85 | 602,128 | 749 s | Three timeouts of finding 4, whose clusters had no final checks |
+| Seeds 21-24 | 132 | 898,824 | 508 s | Passed |
+| Seeds 31-33 | 92 | 562,347 | 336 s | Passed |
+| Seeds 51-53, `--scenario upgrade_cluster` | 24 | 342,453 | 159 s | Passed |
+| Seeds 1-4 | 72 | 457,330 | 248 s | Passed |
+| The default run, on two shared cores | 6 | 14,314 | 165 s | Passed |
+| Seeds 41-42, `--timing` | 39 | 215,289 | 201 s | **Failed P10**: one answer took 1.07 s while a majority's disks were stalled |
+| Seed 42, `--timing --scenario stall_majority`, to diagnose that; load average 25 to 75 | 12 | 38,861 | 92 s | Passed |
+
+The gateway answers after 800 ms, so the P10 failure needs 270 ms of delay in the gateway or the client. The load average
+was 115, which makes scheduling the likely cause, but that is not shown. Acknowledgment gaps in that run, in minority
+faults and upgrades, were 27 to 359 ms. Runs without `--timing`, at a load average near 240, logged gaps of up to 5.1 s in
+a minority fault and 2.2 s in an aborted upgrade. The time limits of P8 to P10 therefore still need a run on idle cores.
+
+With an upgrade to five operators and a 100 ms election timeout, a run on two shared cores elected leaders without end.
+That is why the defaults depend on the number of cores.
