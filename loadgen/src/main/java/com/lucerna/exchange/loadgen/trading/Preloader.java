@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Builds the state of time 0 through the ordinary order path, for the clients of one thread. */
 public final class Preloader {
@@ -46,29 +47,50 @@ public final class Preloader {
 
     /** Sends the orders that open a client's positions, and its stops. */
     public CompletableFuture<Boolean> openPositions(ClientSession session, int clientIndex) {
-        List<OrderRequest> orders = new ArrayList<>();
+        List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
         for (PositionPlan.Position position : plan.getPositions().listPositions(clientIndex)) {
             MarketPlan market = plan.getMarkets().get(position.marketIndex());
             boolean isLong = position.lots() > 0;
             long lots = Math.abs(position.lots());
-            orders.add(new OrderRequest()
-                    .setLimit(market.marketId(), isLong ? Side.BUY : Side.SELL, market.getStartPriceTicks(), lots));
+            outcomes.add(placeWholeOrder(
+                    session,
+                    clientIndex,
+                    lots,
+                    orderLots -> new OrderRequest()
+                            .setLimit(
+                                    market.marketId(),
+                                    isLong ? Side.BUY : Side.SELL,
+                                    market.getStartPriceTicks(),
+                                    orderLots)));
             if (position.stopPriceTicks() > 0) {
-                orders.add(new OrderRequest()
-                        .setMarket(market.marketId(), isLong ? Side.SELL : Side.BUY, lots)
-                        .setReduceOnly(true)
-                        .setTrigger(
-                                isLong ? TriggerKind.MARK_AT_OR_BELOW : TriggerKind.MARK_AT_OR_ABOVE,
-                                position.stopPriceTicks()));
+                outcomes.add(placeWholeOrder(
+                        session,
+                        clientIndex,
+                        lots,
+                        orderLots -> new OrderRequest()
+                                .setMarket(market.marketId(), isLong ? Side.SELL : Side.BUY, orderLots)
+                                .setReduceOnly(true)
+                                .setTrigger(
+                                        isLong ? TriggerKind.MARK_AT_OR_BELOW : TriggerKind.MARK_AT_OR_ABOVE,
+                                        position.stopPriceTicks())));
             }
         }
-        return Futures.joinAll(orders.stream()
-                .map(order -> session.placeOrder(order).thenAccept(result -> {
-                    if (!result.isOk() || result.status() == OrderStatus.CANCELLED) {
-                        throw new IllegalStateException(
-                                "An order that opens a position of clientIndex=" + clientIndex + " ended as " + result);
-                    }
-                })));
+        return Futures.joinAll(outcomes.stream());
+    }
+
+    /** A large order that meets many small ones stops at the match limit, so its remainder is sent again. */
+    private static CompletableFuture<Boolean> placeWholeOrder(
+            ClientSession session, int clientIndex, long lots, LongFunction<OrderRequest> orderFactory) {
+        return session.placeOrder(orderFactory.apply(lots)).thenCompose(result -> {
+            boolean isCancelled = result.status() == OrderStatus.CANCELLED;
+            if (!result.isOk() || (isCancelled && result.filledLots() == 0)) {
+                throw new IllegalStateException(
+                        "An order that opens a position of clientIndex=" + clientIndex + " ended as " + result);
+            }
+            return isCancelled
+                    ? placeWholeOrder(session, clientIndex, lots - result.filledLots(), orderFactory)
+                    : CompletableFuture.completedFuture(true);
+        });
     }
 
     /** Places a trader's share of the book, half on each side. */
