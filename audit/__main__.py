@@ -24,7 +24,7 @@ def _parse_arguments() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("--build", type=Path, default=Path(__file__).parents[1], help="a checkout or an unpacked distribution")
     add_option("--seed", type=int, default=1, help="the first cluster's seed; the others count up (default: 1)")
-    add_option("--faults", type=int, default=6, help="the minimum for all clusters together (default: 6)")
+    add_option("--faults", type=int, default=8, help="the minimum for all clusters together (default: 8)")
     add_option("--clusters", type=int, default=1, help="clusters in parallel, about 4 cores each (default: 1)")
     add_option("--operators", type=int, choices=(3, 4, 5), help="default: 3 for an odd seed, 5 for an even one")
     add_option("--rate", type=int, help="requests a second for each cluster (default: 1000, or 300 with few cores)")

@@ -50,6 +50,14 @@ Two were missed at first:
   one was found as P2 only, so the scenario now also requires the wiped operator to be unhealthy. It wipes the gateways
   too, whose watermarks would otherwise mask the bug.
 
+## Changes to the audit's own limits
+
+- `handoff_max_lag_ms` is 250, not the default 50. It is a setting of the product, not a check: blue aborts a handoff when
+  green lags more. On the overloaded machine green lagged by up to 188 ms at the boundary, so blue aborted before `SEAL`
+  and the handoff's later steps did not run. The limit of P9 stays 1 s. The audit does not exercise the default.
+- The link cuts were for a time held for 0.7 s in place of up to 5 s, and the default run had 6 faults in place of 8. A
+  model's review found both, and both are restored. The runs below from seed 21 on had the short cuts.
+
 ## Runs
 
 All ran on a 32-core machine that other work kept at a load average of 75 to 300, unless stated.
@@ -62,7 +70,7 @@ All ran on a 32-core machine that other work kept at a load average of 75 to 300
 | Seeds 31-33 | 92 | 562,347 | 336 s | Passed |
 | Seeds 51-53, `--scenario upgrade_cluster` | 24 | 342,453 | 159 s | Passed |
 | Seeds 1-4 | 72 | 457,330 | 248 s | Passed |
-| The default run, on two shared cores | 6 | 14,314 | 165 s | Passed |
+| The default run with 6 faults, on two shared cores | 6 | 14,314 | 165 s | Passed |
 | Seeds 41-42, `--timing` | 39 | 215,289 | 201 s | **Failed P10**: one answer took 1.07 s while a majority's disks were stalled |
 | Seed 42, `--timing --scenario stall_majority`, to diagnose that; load average 25 to 75 | 12 | 38,861 | 92 s | Passed |
 

@@ -144,13 +144,14 @@ class Scenarios:
             await asyncio.sleep(1)
 
     async def cut_single_links(self) -> None:
-        """Each follower in turn loses its link to the leader, and lags while the gateways still reach it."""
+        """Each follower in turn loses its link to the leader, and lags. Then two followers lose theirs."""
         leader, *followers = await self.order_operators(self._deployment.operators, is_leader_first=True)
-        for follower in followers:
-            self._history.log_event(f"  block_links {leader.name} {follower.name}")
-            async with self.injector.block_links(list_links([leader], [follower])):
+        for first, second in [*((leader, follower) for follower in followers), (followers[0], followers[1])]:
+            self._history.log_event(f"  block_links {first.name} {second.name}")
+            async with self.injector.block_links(list_links([first], [second])):
                 await self._context.wait_for_acknowledgment("with one link cut")
                 await asyncio.sleep(0.7)
+                await self.hold_fault()
 
     async def lose_disk_of_quorum(self) -> None:
         """P12: a bare majority acknowledges requests and goes down, and one of it returns without them.
