@@ -142,3 +142,6 @@ one thread.
 
 It ran on commit 6eae76f or a working copy shortly after it, before this round. Its log ends at 650 million fills with equal
 digests; the process ended there without a message, short of the billion.
+
+Repeated on d3f5c15, after this round: equal at all 20 comparisons through 1,000,000,099 fills (state digest 49a9236a...),
+in 17 minutes.

@@ -4,11 +4,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +22,14 @@ import org.slf4j.LoggerFactory;
 final class ChunkFetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFetcher.class);
     private static final int MAX_REQUESTS_PER_PEER = 6;
+    /** The time without a reply after which a peer's requests go to the other holders. */
+    private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final SnapshotManifest manifest;
     private final List<SnapshotPeer> peers;
+    private final NanoClock clock;
+    private final Map<SnapshotPeer, Long> lastReplyTimesNs = new HashMap<>();
+    private final List<SnapshotPeer> stalledPeers = new ArrayList<>();
     private final NavigableMap<Integer, Slot> slots = new TreeMap<>();
     private final Deque<ExpandableArrayBuffer> freeBuffers = new ArrayDeque<>();
 
@@ -31,6 +41,7 @@ final class ChunkFetcher {
         SnapshotPeer requestedPeer;
 
         int connectionNumber;
+        long requestTimeNs;
         boolean isVerified;
 
         Slot(ExpandableArrayBuffer buffer) {
@@ -42,7 +53,8 @@ final class ChunkFetcher {
         }
     }
 
-    ChunkFetcher(SnapshotManifest manifest, List<SnapshotPeer> peers) {
+    ChunkFetcher(SnapshotManifest manifest, List<SnapshotPeer> peers, NanoClock clock) {
+        this.clock = clock;
         this.manifest = manifest;
         this.peers = peers;
     }
@@ -54,20 +66,35 @@ final class ChunkFetcher {
                 index++) {
             Slot slot = slots.computeIfAbsent(
                     index, _ -> new Slot(freeBuffers.isEmpty() ? new ExpandableArrayBuffer() : freeBuffers.remove()));
-            if (slot.isVerified || slot.isRequested()) {
+            if (slot.isVerified || (slot.isRequested() && !detectStall(slot))) {
                 continue;
             }
             SnapshotPeer peer = peers.stream()
                     .filter(candidate -> !slot.failedPeers.contains(candidate) && isHolder(candidate))
-                    .min(Comparator.comparingLong(this::countRequests))
+                    .min(Comparator.<SnapshotPeer, Boolean>comparing(stalledPeers::contains)
+                            .thenComparingLong(this::countRequests))
                     .orElse(null);
+            if (slot.isRequested() && (peer == null || stalledPeers.contains(peer))) {
+                continue;
+            }
             if (peer == null || countRequests(peer) >= MAX_REQUESTS_PER_PEER) {
                 return;
             }
             slot.requestedPeer = peer;
             slot.connectionNumber = peer.getConnectionNumber();
+            slot.requestTimeNs = clock.nanoTime();
             peer.sendRequest(manifest.getEpoch(), index);
         }
+    }
+
+    /** Returns whether the peer asked for this chunk is stalled, which it stays until its next reply. */
+    private boolean detectStall(Slot slot) {
+        SnapshotPeer peer = Objects.requireNonNull(slot.requestedPeer);
+        long waitStartNs = Math.max(slot.requestTimeNs, lastReplyTimesNs.getOrDefault(peer, slot.requestTimeNs));
+        if (clock.nanoTime() - waitStartNs > STALL_TIMEOUT_NS && !stalledPeers.contains(peer)) {
+            stalledPeers.add(peer);
+        }
+        return stalledPeers.contains(peer);
     }
 
     boolean hasHolder() {
@@ -75,6 +102,8 @@ final class ChunkFetcher {
     }
 
     void receiveChunk(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
+        lastReplyTimesNs.put(peer, clock.nanoTime());
+        stalledPeers.remove(peer);
         Slot slot = slots.get(frame.chunkIndex());
         if (frame.epoch() != manifest.getEpoch() || slot == null || !peer.equals(slot.requestedPeer)) {
             return;

@@ -41,7 +41,7 @@ final class SnapshotLoader implements AutoCloseable {
         this.isDownload = isDownload;
         this.store = store;
         this.io = io;
-        fetcher = new ChunkFetcher(manifest, peers);
+        fetcher = new ChunkFetcher(manifest, peers, context.clock());
         writePacer = new Pacer(context.clock(), context.settings().downloadMibPerSecond() * Pacer.BYTES_PER_MIB);
         file = store.openChunkFile(
                 isDownload

@@ -6,6 +6,7 @@ import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +25,13 @@ class SimulationTest {
             assertThat(result.acknowledgedCount()).isGreaterThan(100);
         });
         assertThat(results.getLast()).isEqualTo(results.getFirst());
+    }
+
+    @Test
+    void snapshotDownloadLeavesAPeerThatIsCutOff() {
+        RunResult result = Simulation.runScenario(138_492, Scenario.SINGLE_FAULTS, PlantedBug.NONE, null);
+
+        assertThat(result.violations()).isEmpty();
     }
 
     @ParameterizedTest
