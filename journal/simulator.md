@@ -55,3 +55,5 @@ since two cannot certify one. Resetting the log to empty was rejected on paper: 
 | 138492, `SINGLE_FAULTS` | An outvoted operator was downloading a snapshot when one of its two sources was cut off. Those chunks waited for the 5 s link timeout, and with no second engine to verify, orders were refused for 1.5 s | Fixed: after 300 ms without a reply, a peer's requests go to the other holders |
 | 139740, `SINGLE_FAULTS` | The leader of five lost power and was back in 63 ms, during the election. Its recovery query raised the term, and two more elections followed: 319 ms against a limit of 300 | Open |
 | 141689, `UPGRADE_WITH_LOST_DISK` | Isolation, a kill and a rollback in the new cluster, just after `COMMIT`. Two operators end with a snapshot at log index 610, while the rolled-back one leads with a log that ends at 563: 195 elections in 30 s. It looks like the known cause, a snapshot that keeps its log index from before the rollback | Open |
+| 354900 | A gap of 2.7 s with blocked outbound traffic; not traced | Passes with the fix of 138492 |
+| 344173, `MIXED_FAULTS` | A client's packets to its gateway were dropped, but the gateway's heartbeats arrived and counted as replies, so the SDK neither moved nor reported the request unknown (P10). The first guess, a login faster than the timer, was wrong | Fixed: heartbeats and stream notices no longer count |

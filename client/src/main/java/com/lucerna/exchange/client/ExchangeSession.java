@@ -45,7 +45,7 @@ public final class ExchangeSession {
     private long logTimeOffsetMs;
     private long lastSendMs;
     private long lastReceiveMs;
-    /** The later of the last frame received and the last time at which the gateway owed no reply. */
+    /** The later of the last reply received and the last time at which the gateway owed no reply. */
     private long silenceStartMs;
 
     ExchangeSession(SessionGroup group, SessionOptions options, SessionListener listener) {
@@ -273,7 +273,10 @@ public final class ExchangeSession {
             subscriptions.handleEvent(templateId, buffer, offset, length);
             return;
         }
-        silenceStartMs = lastReceiveMs;
+        // A gateway that cannot hear this client still sends heartbeats and stream notices.
+        if (templateId != HeartbeatDecoder.TEMPLATE_ID && templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
+            silenceStartMs = lastReceiveMs;
+        }
         switch (templateId) {
             case ResultDecoder.TEMPLATE_ID ->
                 requests.handleResult(Messages.wrapDecoder(codecs.result, buffer, offset));

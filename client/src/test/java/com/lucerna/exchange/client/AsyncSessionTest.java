@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
@@ -164,11 +165,12 @@ final class AsyncSessionTest {
     }
 
     @Test
-    void leavesSilentGateway() {
+    void leavesGatewayThatSendsOnlyHeartbeats() {
         ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
         advanceTime(4_000);
         submitCancels(1);
         advanceTime(1_900);
+        first.deliver(new HeartbeatEncoder(), _ -> {});
         assertThat(first.isOpen()).isTrue();
         advanceTime(200);
         assertThat(first.isOpen()).isFalse();
