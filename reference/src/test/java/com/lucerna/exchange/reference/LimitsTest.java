@@ -67,7 +67,7 @@ final class LimitsTest extends ScenarioSupport {
         assertThat(driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH))
                         .value())
                 .isEqualTo(1700);
-        assertThat(takeCancelReasons()).hasSize(512);
+        assertThat(takeCancelReasons()).hasSize(16);
         assertThat(driver.queryAccount(A).initialMargin()).isZero();
         assertThat(placeOrder(B, Side.BUY, 1, 105).filledLots()).isZero();
         assertThat(placeOrder(A, Side.SELL, 7, 106).code()).isEqualTo(ResultCode.OK);
@@ -92,8 +92,8 @@ final class LimitsTest extends ScenarioSupport {
         assertThat(driver.drainPendingWork()).isEqualTo(9);
 
         driver.advanceTime(2000);
-        assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(1200 - 512);
-        assertThat(driver.drainPendingWork()).isEqualTo(2);
+        assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(1200 - 16);
+        assertThat(driver.drainPendingWork()).isEqualTo(1200 / 16 - 1);
 
         driver.advanceTime(10_000);
         long knownCount = IntStream.range(0, 1200)

@@ -82,7 +82,7 @@ public final class BatchExecutor {
             executeInputs(list + MessageList.LENGTH_BYTES, list + length, length <= prefetchedBytes);
         }
         prefetchedBytes = Math.max(0, prefetchedBytes - length);
-        remover.removeDueOrders();
+        remover.removeDueOrders(length);
         triggers.fireDueOrders();
         riskScan.runSlice();
         state.knownOrders.forgetClosedOrders(

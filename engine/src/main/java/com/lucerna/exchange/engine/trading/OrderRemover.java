@@ -17,7 +17,10 @@ import com.lucerna.exchange.protocol.sbe.SideFilter;
 
 /** Takes lots out of open orders without a trade: removals, size cuts, reduce-only trimming and mass cancels. */
 final class OrderRemover {
-    private static final int MAX_REMOVALS_PER_BATCH = 512;
+    /** Small, because each removal is an event for every subscriber; larger batches remove more, to keep up. */
+    private static final int BASE_REMOVALS_PER_BATCH = 16;
+
+    private static final int INPUT_BYTES_PER_REMOVAL = 64;
 
     private final ExchangeState state;
     private final OpenOrders openOrders;
@@ -95,11 +98,10 @@ final class OrderRemover {
     }
 
     /** Removes one slice of expired and voided orders. */
-    void removeDueOrders() {
+    void removeDueOrders(int inputBytes) {
+        int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
         long order;
-        for (int i = 0;
-                i < MAX_REMOVALS_PER_BATCH && (order = openOrders.findNextRemoval(state.getNowMs())) != NO_RECORD;
-                i++) {
+        for (int i = 0; i < maxCount && (order = openOrders.findNextRemoval(state.getNowMs())) != NO_RECORD; i++) {
             removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }
     }

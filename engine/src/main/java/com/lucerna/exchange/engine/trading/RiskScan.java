@@ -17,7 +17,7 @@ final class RiskScan {
     private static final int SCANNING = 1;
     private static final int RANKING = 2;
     private static final int FIRST_ACCOUNT_ID = 2;
-    private static final int SLICE_BUDGET = 4_096;
+    private static final int SLICE_BUDGET = 1_024;
     private static final int SETTLE_COST = 4;
     private static final int RANK_COST = 4;
     private static final int ORDER_COST = 8;

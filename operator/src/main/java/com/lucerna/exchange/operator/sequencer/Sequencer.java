@@ -29,7 +29,7 @@ public final class Sequencer {
     /** Beyond this, inputs wait and form a larger batch, which costs less and is not acknowledged any later. */
     private static final int MAX_OUTSTANDING_PARTIAL_BATCHES = 32;
     /** Every batch runs one slice of pending work, so small batches would queue slices faster than they execute. */
-    private static final int MAX_OUTSTANDING_SLICES = 3;
+    private static final int MAX_OUTSTANDING_SLICES = 6;
 
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 

@@ -15,7 +15,8 @@ final class OrderRegistry {
     private static final int MAX_CLOSED_ORDERS = 1 << 20;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
     private static final int FORGET_SLICE_SIZE = 1024;
-    private static final int REMOVAL_SLICE_SIZE = 512;
+    private static final int BASE_REMOVAL_COUNT = 16;
+    private static final int INPUT_BYTES_PER_REMOVAL = 64;
 
     private final ExchangeState state;
     private final EventWriter events;
@@ -120,8 +121,10 @@ final class OrderRegistry {
         return Stream.concat(expiredOrders, voidedOrders);
     }
 
-    void removeLapsedOrders() {
-        for (Order order : findLapsedOrders().limit(REMOVAL_SLICE_SIZE).toList()) {
+    void removeLapsedOrders(int inputBytes) {
+        for (Order order : findLapsedOrders()
+                .limit(BASE_REMOVAL_COUNT + inputBytes / INPUT_BYTES_PER_REMOVAL)
+                .toList()) {
             removeOrder(order, findLapseReason(order).orElseThrow());
         }
     }

@@ -68,7 +68,7 @@ public final class ReferenceEngine implements BatchExecutor {
         pricing.applyScheduledFunding();
         timers.fireTimers();
         executeInputs(EncodedMessage.splitList(inputs).orElse(List.of()));
-        registry.removeLapsedOrders();
+        registry.removeLapsedOrders(inputs.length);
         orderEntry.fireTriggers();
         riskScan.runSlice();
         registry.forgetClosedOrders();
