@@ -39,8 +39,9 @@ with no gain at p99. It was not built in, because two clusters share the machine
 | 200 MiB/s, 256 KiB, pinned | 5.3 s | 6.5 / 2.7 ms |
 | 100 MiB/s, 128 KiB, two runs | 8.0 s | 5.9 / 7.0 and 6.0 / 9.5 ms (the second includes faults) |
 
-All three pace each request and sync once at the end; the earlier form, which synced every block of a 1 MiB burst, was
-never timed on an idle machine. The guess that a slower pace would hide the snapshot was wrong. The middle setting was
+All three pace each request and sync once at the end; the earlier form, which synced every block of a 1 MiB burst, had
+a p99 of 6.1 to 6.4 ms in checkpoints in three full reference runs, against 3.5 to 5.8 ms for the middle setting
+(baseline.md; other changes lie between the two commits). The slowest pace did not hide the snapshot in its one run. The middle setting was
 kept. The gateways' watermark also stopped being renamed into place each second, which commits the file system's journal;
 its gain was not measured alone.
 
@@ -49,7 +50,15 @@ Every batch runs one slice, and the leader closed 11,000 batches a second whatev
 cancel of a million orders p99 was 352 ms and orders were refused. With at most 3 partial batches in flight while work is
 pending, and 32 otherwise, it was 53 ms with none refused. The first run had more host contention.
 
+The feeds were then the limit (p99 506 ms), so the slices shrank: from 512 removals to 16 plus one for 64 input bytes, and
+from a scan budget of 4,096 to 1,024, with 6 batches in flight. On another machine the mass cancel then had a p99 of 9.9 ms,
+with 9.5 ms on the feed. The crash went from 602 ms with 1% refused, before either change, to 14 ms with none, but its
+liquidations take 1.5 s against a bound of 1 s. One run with a budget of 2,048 gave 1.4 s and a p99 of 48 ms while a test
+suite was running beside it, which decides nothing. The effect of the smaller scan slices on the reference load is not
+established: the only run had 184 s of steal time and a p99 of 8.6 ms.
+
 ## Not tried
+- A snapshot pace of 25 MiB/s with 64 KiB requests.
 - The order port on its own thread. The leader's cycle is 170 µs at 600,000/s and a request waits for about 2.7 cycles;
   the estimate is a gain of 0.2 ms in bursts.
 - Warming the leader's paths on followers. The second of a handoff has a p99 of 41 ms although the pause is 7 ms; code
