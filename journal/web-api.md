@@ -22,3 +22,18 @@ would not know. They now derive from the API key. They no longer expire, which t
 
 - Its `agent` option does not reach the HTTP client in 4.5.92. The authority has to come from `NODE_EXTRA_CA_CERTS`.
 - WebSocket orders carry `returnRateLimits`, which the strict parameter check refused.
+
+## Latency at 10,000 calls a second
+
+`acceptance/web-load.js`, half REST and half WebSocket, three runs at 327839d on one 32-core machine. The target is a p99
+within 2 ms of the binary protocol's, which should itself move by under 10%. It is missed.
+
+| Run | REST p50 / p99, ms | WebSocket p50 / p99, ms | Binary p99 before / during, ms |
+| --- | --- | --- | --- |
+| 1 | 1.7 / 17.6 | 2.0 / 18.9 | 5.1 / 14.4 |
+| 2 | 1.6 / 7.2 | 1.6 / 7.8 | 2.7 / 2.8 |
+| 3 | 1.8 / 9.6 | 1.9 / 11.8 | 3.0 / 4.5 |
+
+No call failed. The tool's set-up took longer than planned, so only 2, 9 and 6 of the 15 measured seconds overlapped the
+binary load of 200,000/s (on 2 million orders); the rest overlapped the bench's final reads. The tail was not profiled.
+Suspects: cold compiled code after a 10 s warm-up, the Node.js generator, and the blocking thread hand-offs.
