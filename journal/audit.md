@@ -81,3 +81,8 @@ a minority fault and 2.2 s in an aborted upgrade. The time limits of P8 to P10 t
 
 With an upgrade to five operators and a 100 ms election timeout, a run on two shared cores elected leaders without end.
 That is why the defaults depend on the number of cores.
+
+## The run after the last code change
+
+`TMPDIR=/dev/shm bin/audit --clusters 8 --faults 200` at 575eead, beside the test suite, with the long link cuts and
+without `--timing`: 200 faults, 1,330,612 acknowledgments, no violation, in 454 s.
