@@ -32,3 +32,16 @@ In the last run green replayed 986,000 messages/s, with 2 million resting orders
 After a handoff the gateways no longer witness blue, so one rolled-back blue disk and one operator down could lose
 `COMMIT`; blue then logged `ABORT` and led again. An operator now also retires when a successor reports that it is active
 or the registry confirms one.
+
+## Choosing the moment of `SEAL`
+
+With a fixed limit of 50 ms, checked once at the boundary, a handoff on VMs aborted at a lag of 52 ms, and most aborted on
+a busy machine. An abort costs a whole epoch.
+
+| Option | Verdict |
+| --- | --- |
+| Scale the limit with the election timeout | Not built: the VMs ran with the default timeout, and one sample still decides |
+| A fixed limit of 250 ms | The audit used it. A stall of green at the boundary then becomes the clients' gap |
+| Trade on, and seal when the lag falls under a limit that rises from 10 to 250 ms in 2 s | Chosen. A fast network seals at once, a slow one after a few hundred ms, and a stall of green costs no gap |
+
+Only the leader knows of a postponement. If it fails meanwhile, the epoch lasts until the next scheduled end.

@@ -33,8 +33,6 @@ cache_bytes = 8_388_608
 
 [operator]
 feed_history_bytes = 33_554_432
-# With the default of 50, most handoffs abort on a busy machine.
-handoff_max_lag_ms = 250
 """
 # A run starts hundreds of JVMs, so these favor start-up. LUCERNA_SERVER_OPTIONS can override them.
 _JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -Xmx2g -Dlucerna.warmup=false"

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class HandoffCoordinator implements EpochEnder {
     private static final Logger LOG = LoggerFactory.getLogger(HandoffCoordinator.class);
     private static final int ID_ENTRY_BYTES = LogEntry.HEADER_BYTES + Long.BYTES;
+    private static final long NO_REPORT = Long.MAX_VALUE;
+    private static final long INITIAL_LAG_LIMIT_MS = 10;
+    private static final long MAX_POSTPONEMENT_MS = 2000;
 
     private final OperatorSettings settings;
     private final RaftNode raft;
@@ -37,6 +40,9 @@ public final class HandoffCoordinator implements EpochEnder {
     private long sealTerm = -1;
     private long sealIndex;
     private long sealTimeNs;
+    private long reportTimeoutMs;
+    private long postponedEpoch;
+    private long postponementStartMs;
     private long lastPauseUs;
     private String lastAbortReason = "";
 
@@ -100,28 +106,66 @@ public final class HandoffCoordinator implements EpochEnder {
             lastPauseUs = TimeUnit.NANOSECONDS.toMicros(nowNs - sealTimeNs);
             return appendWithId(EntryKind.COMMIT, state.getTimeMs());
         }
-        return nowNs - sealTimeNs > TimeUnit.MILLISECONDS.toNanos(settings.handoffTimeoutMs())
-                && appendAbort("the new cluster did not report within timeoutMs=" + settings.handoffTimeoutMs());
+        return nowNs - sealTimeNs > TimeUnit.MILLISECONDS.toNanos(reportTimeoutMs)
+                && appendAbort("the new cluster did not report within timeoutMs=" + reportTimeoutMs);
+    }
+
+    @Override
+    public boolean isEpochEndRequested() {
+        return appender.getProjectedState().getEpoch() == postponedEpoch;
+    }
+
+    /**
+     * The pause is about as long as green's lag at SEAL, so blue trades on until that lag is small. The limit rises while
+     * it waits, and thereby adapts to the network.
+     */
+    @Override
+    public boolean postponeEpochEnd(long timeMs) {
+        if (!isLastEpoch()) {
+            return false;
+        }
+        if (!isEpochEndRequested()) {
+            postponedEpoch = appender.getProjectedState().getEpoch();
+            postponementStartMs = timeMs;
+        }
+        long waitedMs = timeMs - postponementStartMs;
+        long maxWaitMs = Math.min(
+                MAX_POSTPONEMENT_MS,
+                (replica.getOutlook().getNextEpochEndMs(postponementStartMs) - postponementStartMs) / 2);
+        return waitedMs < maxWaitMs
+                && getLagMs(timeMs)
+                        >= INITIAL_LAG_LIMIT_MS
+                                + (settings.handoffMaxLagMs() - INITIAL_LAG_LIMIT_MS) * waitedMs / maxWaitMs;
     }
 
     @Override
     public boolean endEpoch(long timeMs) {
-        ClusterState state = appender.getProjectedState();
-        HandoffPlan plan = state.getPlan();
-        if (state.getPhase() == HandoffPhase.ANNOUNCED && state.getEpoch() + 1 == plan.handoffEpoch()) {
-            CandidateProgress report = candidates.findReadyReport(plan);
-            // The report names the log time that green has reached, so an old report counts as lag.
-            if (report != null && timeMs - report.verifiedTimeMs < settings.handoffMaxLagMs()) {
-                return appendSeal(timeMs);
+        if (isLastEpoch()) {
+            long lagMs = getLagMs(timeMs);
+            if (lagMs < settings.handoffMaxLagMs()) {
+                return appendSeal(timeMs, lagMs);
             }
-            String reason = report == null
+            String reason = lagMs == NO_REPORT
                     ? "the new cluster has no leader that reproduced a state digest"
-                    : "the new cluster had lagMs=" + (timeMs - report.verifiedTimeMs);
+                    : "the new cluster had lagMs=" + lagMs;
             if (!appendAbort(reason)) {
                 return false;
             }
         }
         return appender.appendEntry(EntryKind.EPOCH_END, timeMs, buffer, 0, LogEntry.HEADER_BYTES);
+    }
+
+    private boolean isLastEpoch() {
+        ClusterState state = appender.getProjectedState();
+        return state.getPhase() == HandoffPhase.ANNOUNCED
+                && state.getEpoch() + 1 == state.getPlan().handoffEpoch();
+    }
+
+    /** A report names the log time that green has reached, so an old report counts as lag. */
+    private long getLagMs(long timeMs) {
+        CandidateProgress report =
+                candidates.findReadyReport(appender.getProjectedState().getPlan());
+        return report == null ? NO_REPORT : timeMs - report.verifiedTimeMs;
     }
 
     /** On every operator, signs the ABORT certificate that the registry still lacks. Call it periodically. */
@@ -137,13 +181,14 @@ public final class HandoffCoordinator implements EpochEnder {
         }
     }
 
-    private boolean appendSeal(long timeMs) {
+    private boolean appendSeal(long timeMs, long lagMs) {
         if (!appendWithId(EntryKind.SEAL, timeMs)) {
             return false;
         }
         sealTerm = raft.getTerm();
         sealIndex = appender.getLastAppendedIndex();
         sealTimeNs = clock.nanoTime();
+        reportTimeoutMs = Math.min(settings.handoffTimeoutMs() + lagMs, OperatorSettings.MAX_HANDOFF_TIMEOUT_MS);
         return true;
     }
 

@@ -28,8 +28,6 @@ import org.agrona.concurrent.NanoClock;
 public final class LogImporter implements OperatorLink.Handler {
     private static final int NO_SOURCE = -1;
     private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** Shorter than the lag at which blue aborts, so that one paused blue operator does not cause that. */
-    private static final long ANNOUNCED_STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final class Source {
         final OperatorLink connection;
@@ -58,6 +56,10 @@ public final class LogImporter implements OperatorLink.Handler {
     private final SnapshotService snapshots;
     private final Source[] sources;
     private final ImportStream stream;
+
+    /** Longer than a round trip, and short enough that one paused blue operator does not cause an abort. */
+    private final long announcedStallTimeoutNs;
+
     private final FrameWriter writer = new FrameWriter();
     private final CandidateReportEncoder reportEncoder = new CandidateReportEncoder();
     private final ExportRequestEncoder requestEncoder = new ExportRequestEncoder();
@@ -85,6 +87,7 @@ public final class LogImporter implements OperatorLink.Handler {
         this.restorer = restorer;
         this.appender = appender;
         this.snapshots = snapshots;
+        announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
         reporter = new CandidateReporter(spec, replica, appender, snapshots, clock.nanoTime());
         stream = new ImportStream(appender, spec.settings().importWindowBytes());
         sources = new Source[sourceCluster.operators().size()];
@@ -158,7 +161,7 @@ public final class LogImporter implements OperatorLink.Handler {
             lastProgressNs = nowNs;
         }
         boolean isUrgent = reporter.isDeciding() && getLagMs() < spec.settings().handoffMaxLagMs() * 10L;
-        return nowNs - lastProgressNs > (isUrgent ? ANNOUNCED_STALL_TIMEOUT_NS : STALL_TIMEOUT_NS);
+        return nowNs - lastProgressNs > (isUrgent ? announcedStallTimeoutNs : STALL_TIMEOUT_NS);
     }
 
     private void selectSource(long nowNs) {

@@ -119,7 +119,7 @@ public final class Sequencer {
         }
         ClusterState state = appender.getProjectedState();
         long timeMs = clock.getLogTimeMs(state.getTimeMs());
-        if (isEpochEndDue(state, timeMs)) {
+        if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {
             return epochEnder.endEpoch(timeMs) ? 1 : 0;
         }
         if (logSpace.isExhausted()) {
@@ -138,7 +138,8 @@ public final class Sequencer {
     }
 
     private boolean isEpochEndDue(ClusterState state, long timeMs) {
-        return (state.getTimeMs() > 0 && timeMs >= replica.getOutlook().getNextEpochEndMs(state.getTimeMs()))
+        return epochEnder.isEpochEndRequested()
+                || (state.getTimeMs() > 0 && timeMs >= replica.getOutlook().getNextEpochEndMs(state.getTimeMs()))
                 || (state.getEpoch() == replica.getCommittedState().getEpoch()
                         && logSpace.isEpochTooLarge(replica.getEpochEntryBytes()));
     }

@@ -16,8 +16,8 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param shardTimeoutMs the silence of a gateway shard after which its sessions are disconnected
  * @param hashTieTimeoutMs how long disagreeing operators wait for a majority before they all restore a snapshot
  * @param outvoteRetryMs how long an operator that diverged again on replay waits for a later snapshot
- * @param handoffTimeoutMs the time from SEAL to ABORT if the new cluster does not report
- * @param handoffMaxLagMs the lag above which the new cluster is not ready
+ * @param handoffTimeoutMs the time from SEAL to ABORT, beyond its lag at SEAL, if the new cluster does not report
+ * @param handoffMaxLagMs the highest lag of the new cluster at which the old one logs SEAL
  */
 public record OperatorSettings(
         int pipelineSlotCount,
@@ -33,12 +33,15 @@ public record OperatorSettings(
         int outvoteRetryMs,
         int handoffTimeoutMs,
         int handoffMaxLagMs) {
+    /** Leaves time for a failover after an abort, within the gap of 1 s that an upgrade may cause. */
+    public static final int MAX_HANDOFF_TIMEOUT_MS = 500;
+
     public static final OperatorSettings DEFAULT = new OperatorSettings(
-            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 5000, 3000, 60_000, 250, 50);
+            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 5000, 3000, 60_000, 250, 250);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
-            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 5000, 3000, 10_000, 250, 50);
+            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 5000, 3000, 10_000, 250, 250);
 
     public OperatorSettings {
         checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64);
@@ -52,7 +55,7 @@ public record OperatorSettings(
         checkRange("shard_timeout_ms", shardTimeoutMs, 2000, 3_600_000);
         checkRange("hash_tie_timeout_ms", hashTieTimeoutMs, 1, 3_600_000);
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
-        checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, 500);
+        checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, MAX_HANDOFF_TIMEOUT_MS);
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
     }
 

@@ -24,7 +24,11 @@ final class Scripts {
 
     static RunResult assertPasses(
             int operatorCount, long epochLengthMs, long logBudgetBytes, Consumer<Simulation> script) {
-        var shape = new Shape(operatorCount, List.of(1, 2), epochLengthMs, 100_000, 300_000, logBudgetBytes, 20);
+        return assertPasses(
+                new Shape(operatorCount, List.of(1, 2), epochLengthMs, 100_000, 300_000, logBudgetBytes, 20), script);
+    }
+
+    static RunResult assertPasses(Shape shape, Consumer<Simulation> script) {
         var trace = new StringWriter();
         try {
             RunResult result = Simulation.runScript(1, shape, PlantedBug.NONE, new PrintWriter(trace), script);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.scenario.Upgrade.Step;
 import com.lucerna.exchange.simulator.scenario.Upgrades.HandoffFault;
 import java.util.List;
@@ -29,6 +30,36 @@ class UpgradeTest {
         });
         assertThat(result.committedUpgradeCount()).isEqualTo(3);
         assertThat(result.refusedCount()).isZero();
+    }
+
+    @Test
+    void handoffCompletesWithDefaultSettingsAtRoundTripsOf15Ms() {
+        var shape = new Shape(3, List.of(1, 2), 1_000, 5_000_000, 2_000_000, 16 << 20, 20);
+        RunResult result = assertPasses(shape, simulation -> {
+            simulation.workload.setTrading(true);
+            Upgrades.runUpgrade(simulation, HandoffFault.NONE, Step.ANNOUNCED, 0);
+        });
+        assertThat(result.committedUpgradeCount()).isOne();
+    }
+
+    @Test
+    void blueTradesOnWhileGreenStallsAcrossTheBoundary() {
+        assertPasses(3, 2_000, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            upgrade.announce();
+            upgrade.runToStep(Step.BEFORE_BOUNDARY);
+            simulation.environment.checks().gaps.restartMeasurement();
+            List<Runnable> resumes = upgrade.green.getOperators().stream()
+                    .map(OperatorServer::pause)
+                    .toList();
+            simulation.runForMs(500);
+            resumes.forEach(Runnable::run);
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            upgrade.finish(true);
+            simulation.checkGap(Promise.P9, "a stalled green", 50);
+        });
     }
 
     @ParameterizedTest(name = "{0} at {1}")
