@@ -62,7 +62,7 @@ public final class ExchangeSession {
     /** Goes online at the next gateway, or moves there if it is online. */
     public void connect() {
         if (!isClosed) {
-            connector.startConnecting();
+            connector.preferNextGateway();
         }
     }
 
@@ -216,7 +216,9 @@ public final class ExchangeSession {
                 || (isAwaitingReply() && nowMs - silenceStartMs > options.responseTimeoutMs())) {
             connector.replaceLink("the gateway was silent for " + (nowMs - lastReceiveMs) + " ms");
         } else {
-            if (requests.hasWaiting() && !requests.isAwaitingReply()) {
+            if (requests.isAwaitingReply()) {
+                connector.sampleRequestAge(requests.getOldestSequence(), nowMs - requests.getOldestSubmitTimeMs());
+            } else if (requests.hasWaiting()) {
                 // The window is full of requests whose outcome is unknown.
                 requests.refuseUnsent(nowMs - options.holdTimeoutMs(), Refusal.NO_MAJORITY);
             }
@@ -308,7 +310,7 @@ public final class ExchangeSession {
                                 .timeMs()
                         - lastReceiveMs;
             case DrainingDecoder.TEMPLATE_ID -> connector.startConnecting();
-            case ClosingDecoder.TEMPLATE_ID -> connector.replaceLink(GatewayConnector.describeClosing(buffer, offset));
+            case ClosingDecoder.TEMPLATE_ID -> connector.handleClosing(buffer, offset);
             default -> {}
         }
         if (requests.hasWaiting()) {

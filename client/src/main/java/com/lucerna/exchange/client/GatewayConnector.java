@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
 import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a gateway and logs in, with backoff. The session's present link stays in use until the new login is accepted,
- * so that leaving a draining gateway does not look like a disconnect.
+ * so that leaving a draining or slow gateway does not look like a disconnect.
  */
 final class GatewayConnector implements LinkListener {
     private static final int MIN_BACKOFF_MS = 20;
@@ -42,9 +43,13 @@ final class GatewayConnector implements LinkListener {
     /** The first gateway, then the others at random, so that the clients of a failed one spread over all the others. */
     private final List<Integer> gatewayOrder;
 
+    private final GatewayBalancer balancer;
+    private final SlownessDetector slownessDetector = new SlownessDetector();
+
     private @Nullable Link candidate;
     private @Nullable Link established;
     private boolean isConnecting;
+    private boolean isLoginSent;
     private int orderIndex;
     private int failureCount;
     private int timeoutCount;
@@ -59,11 +64,24 @@ final class GatewayConnector implements LinkListener {
                 IntStream.range(0, options.gateways().size()).boxed().toList());
         Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), group.random);
         orderIndex = gatewayOrder.size() - 1;
+        balancer = new GatewayBalancer(
+                group,
+                options,
+                gatewayOrder.stream().map(options.gateways()::get).toList());
+    }
+
+    /** Starts on the next gateway, to which the session from now on returns after a failure. */
+    void preferNextGateway() {
+        if (!isConnecting) {
+            startConnecting();
+            balancer.setPreferredIndex(orderIndex);
+        }
     }
 
     /** Starts on the next gateway, unless an attempt is under way. */
     void startConnecting() {
         if (!isConnecting) {
+            balancer.cancelComparison();
             isConnecting = true;
             failureCount = 0;
             timeoutCount = 0;
@@ -71,10 +89,18 @@ final class GatewayConnector implements LinkListener {
         }
     }
 
+    /** Takes a periodic sample of the oldest request that awaits its answer. */
+    void sampleRequestAge(long sequence, long ageMs) {
+        if (slownessDetector.addSample(sequence, ageMs, group.getNowMs()) && !isConnecting) {
+            balancer.handleSlowness();
+        }
+    }
+
     /** Stops connecting, and returns the established link, whose events are ignored from now on. */
     @Nullable
     Link detachLink() {
         isConnecting = false;
+        balancer.cancelComparison();
         closeCandidate();
         Link link = established;
         established = null;
@@ -98,6 +124,25 @@ final class GatewayConnector implements LinkListener {
                 timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLINGS);
                 failAttempt("the login timed out");
             }
+        } else if (!isConnecting && established != null) {
+            int targetIndex = balancer.pollMove();
+            if (targetIndex != GatewayBalancer.NO_MOVE) {
+                orderIndex = targetIndex - 1;
+                startConnecting();
+            }
+        }
+    }
+
+    /** Handles a {@code Closing} frame. The session's own login at the next gateway is not reported as a disconnect. */
+    void handleClosing(DirectBuffer buffer, int offset) {
+        Link link = established;
+        if (link != null
+                && isLoginSent
+                && Messages.wrapDecoder(new ClosingDecoder(), buffer, offset).reason() == CloseReason.SUPERSEDED) {
+            established = null;
+            link.close();
+        } else {
+            replaceLink(describeClosing(buffer, offset));
         }
     }
 
@@ -136,6 +181,7 @@ final class GatewayConnector implements LinkListener {
     private void closeCandidate() {
         Link link = candidate;
         candidate = null;
+        isLoginSent = false;
         if (link != null) {
             link.close();
         }
@@ -174,7 +220,7 @@ final class GatewayConnector implements LinkListener {
         }
     }
 
-    static String describeClosing(DirectBuffer buffer, int offset) {
+    private static String describeClosing(DirectBuffer buffer, int offset) {
         ClosingDecoder closing = Messages.wrapDecoder(new ClosingDecoder(), buffer, offset);
         return closing.reason() + " " + closing.message();
     }
@@ -196,6 +242,7 @@ final class GatewayConnector implements LinkListener {
         login.putProof(proof, 0, proof.length);
         group.codecs.sendMessage(link, login);
         link.flush();
+        isLoginSent = true;
     }
 
     private void handleLoginReply(Link link, LoginReplyDecoder reply) {
@@ -207,6 +254,7 @@ final class GatewayConnector implements LinkListener {
                     previous.close();
                 }
                 established = link;
+                balancer.handleLogin(orderIndex);
                 session.handleLogin(link, reply);
             }
             case UNAVAILABLE -> failAttempt("the cluster is unavailable");

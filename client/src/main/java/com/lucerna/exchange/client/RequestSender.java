@@ -145,6 +145,16 @@ final class RequestSender {
         return awaitedCount > 0;
     }
 
+    /** Returns the first sequence number without a final outcome. */
+    long getOldestSequence() {
+        return window.getFirstSequence();
+    }
+
+    /** Returns when the request {@link #getOldestSequence()}, which must be pending, was submitted. */
+    long getOldestSubmitTimeMs() {
+        return window.getSubmitTimeMs(window.getFirstSequence());
+    }
+
     int getPendingCount() {
         return window.getSize();
     }
