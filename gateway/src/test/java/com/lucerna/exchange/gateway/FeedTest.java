@@ -75,6 +75,38 @@ class FeedTest {
     }
 
     @Test
+    void spreadsShardsOverTheFollowersAndReturnsAfterAFailure() {
+        List<Integer> sourceIndexes = IntStream.range(0, 4)
+                .mapToObj(gatewayIndex -> {
+                    var other = ShardFixture.createStarted(gatewayIndex, List.of());
+                    other.advance(5_500);
+                    return other.operators.indexOf(other.getFeedOperator());
+                })
+                .toList();
+        assertThat(sourceIndexes).containsExactly(1, 2, 1, 2);
+
+        TestClient client = subscribe(0);
+        fixture.operators.forEach(operator -> operator.position = fixture.leader.position);
+        TestOperator balanced = fixture.operators.get(1);
+        assertThat(fixture.getFeedOperator()).isSameAs(balanced);
+        fixture.setRole(balanced, OperatorRole.RECOVERING);
+        publishThrough(1);
+        fixture.advance(100);
+        fixture.setRole(balanced, OperatorRole.FOLLOWER);
+        fixture.advance(4_000);
+        assertThat(fixture.getFeedOperator()).isNotSameAs(balanced);
+        for (int sequence = 2; sequence <= 500; sequence++) {
+            publishThrough(sequence);
+        }
+        assertThat(fixture.getFeedOperator()).isSameAs(balanced);
+        assertThat(client.takeReceived())
+                .filteredOn(frame -> frame.startsWith("event"))
+                .isEqualTo(IntStream.rangeClosed(1, 500)
+                        .mapToObj(sequence -> "event " + sequence)
+                        .toList());
+    }
+
+    @Test
     void movesToLinksOpenedAheadOfAHandoff() {
         TestClient client = subscribe(0);
         publishThrough(1);

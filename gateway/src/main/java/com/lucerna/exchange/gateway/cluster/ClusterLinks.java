@@ -27,6 +27,7 @@ public final class ClusterLinks {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLinks.class);
     private static final long DIRECTORY_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final int MIN_CLUSTER_SIZE = 3;
+    private static final int FOLLOWER_RANK = 2;
     private static final long LAG_SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
     /** Receives what the operators send. */
@@ -165,6 +166,15 @@ public final class ClusterLinks {
         return best;
     }
 
+    /** Returns the follower that this shard uses when all shards spread evenly over those that keep up, or null. */
+    public @Nullable Operator selectBalancedFeedOperator() {
+        long nowNs = context.clock().nanoTime();
+        List<Operator> followers = operators.stream()
+                .filter(operator -> rankFeedOperator(operator.orderLink(), nowNs) == FOLLOWER_RANK)
+                .toList();
+        return followers.isEmpty() ? null : followers.get(context.getSpreadIndex() % followers.size());
+    }
+
     /** Returns an operator of a cluster that may take over, {@code current} if it still is one, or null. */
     public @Nullable Operator selectStandbyOperator(@Nullable Operator current) {
         if (current != null && isStandby(current.orderLink())) {
@@ -195,7 +205,7 @@ public final class ClusterLinks {
         }
         return switch (link.getRole()) {
             // A standby operator of the active cluster is a follower that is about to learn of the handoff.
-            case FOLLOWER, STANDBY -> 2;
+            case FOLLOWER, STANDBY -> FOLLOWER_RANK;
             case LEADER -> 1;
             default -> 0;
         };
