@@ -34,6 +34,9 @@ final class EchoCommand implements Runnable {
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     private int durationSeconds = 30;
 
+    @Option(names = "--buckets", description = "Also print the histogram, so that several echoes can be pooled.")
+    private boolean shouldPrintBuckets;
+
     @Override
     public void run() {
         long messageCount = (long) ServerOptions.checkCount("--rate", rate)
@@ -46,6 +49,13 @@ final class EchoCommand implements Runnable {
             figures.put("p99_ms", Histograms.getPercentileMs(latency, 99));
             figures.put("p999_ms", Histograms.getPercentileMs(latency, 99.9));
             figures.put("max_ms", Histograms.getPercentileMs(latency, 100));
+            if (shouldPrintBuckets) {
+                Map<Long, Long> countsByUs = new LinkedHashMap<>();
+                latency.recordedValues()
+                        .forEach(bucket ->
+                                countsByUs.put(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo()));
+                figures.put("counts_by_us", countsByUs);
+            }
             Objects.requireNonNull(spec)
                     .commandLine()
                     .getOut()

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.report;
 
+import com.lucerna.exchange.loadgen.result.Count;
 import com.lucerna.exchange.loadgen.result.GapList;
 import com.lucerna.exchange.loadgen.result.Histograms;
 import com.lucerna.exchange.loadgen.result.LoadResult;
@@ -23,7 +24,9 @@ import org.HdrHistogram.Histogram;
 final class MergedResults {
     final Workload workload;
     final List<ProcessResult> processes;
+    /** The busiest worker's first. */
     final List<LoadResult> loads;
+
     final List<Second> seconds = new ArrayList<>();
 
     private final Map<Metric, List<Observation>> observationsByMetric;
@@ -43,6 +46,7 @@ final class MergedResults {
         loads = processes.stream()
                 .map(ProcessResult::load)
                 .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(MergedResults::countOffered).reversed())
                 .toList();
         observationsByMetric = processes.stream()
                 .flatMap(process -> process.observations().observations().stream())
@@ -51,10 +55,20 @@ final class MergedResults {
         while (seconds.size() < workload.getDurationSeconds()) {
             seconds.add(new Second());
         }
+        IntStream.range(0, seconds.size()).parallel().forEach(this::mergeSecond);
+    }
+
+    private static long countOffered(LoadResult load) {
+        return load.phases().stream()
+                .mapToLong(phase -> phase.counts().getOrDefault(Count.OFFERED, 0L))
+                .sum();
+    }
+
+    private void mergeSecond(int index) {
+        Second target = seconds.get(index);
         for (LoadResult load : loads) {
-            for (int index = 0; index < Math.min(seconds.size(), load.seconds().size()); index++) {
+            if (index < load.seconds().size()) {
                 LoadResult.SecondResult source = load.seconds().get(index);
-                Second target = seconds.get(index);
                 Histograms.addEncoded(source.latency(), target.latency);
                 target.offeredCount += source.offeredCount();
                 target.refusedCount += source.refusedCount();
@@ -85,7 +99,7 @@ final class MergedResults {
                 .reduce(0, (_, later) -> later);
     }
 
-    /** Returns the longest interval with zero acknowledgments between two times. */
+    /** Returns the longest time without an acknowledgment between two times. */
     double computeLongestGapMs(double startSeconds, double endSeconds) {
         List<Integer> phaseIndexes = IntStream.range(0, workload.phases().size())
                 .filter(index -> workload.phases().get(index).startSeconds() < endSeconds

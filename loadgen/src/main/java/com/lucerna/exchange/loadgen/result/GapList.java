@@ -1,10 +1,12 @@
 package com.lucerna.exchange.loadgen.result;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /**
  * The longest intervals in which one worker received no acknowledgment, in slots of 0.1 ms since time 0.
@@ -15,6 +17,10 @@ import java.util.PriorityQueue;
 public record GapList(List<Gap> gaps, long omittedLength) {
     public static final long SLOT_NS = 100_000;
     private static final double SLOTS_PER_SECOND = 1e9 / SLOT_NS;
+    /** Clock offsets and delays shift one gap by less than this between workers. */
+    private static final int MAX_SHIFT_SLOTS = 1_000;
+    /** Less busy workers have gaps between their own requests. */
+    private static final int MAX_SAMPLED_WORKER_COUNT = 9;
 
     /** From the slot of one acknowledgment to the slot of the next. */
     public record Gap(long start, long end) {
@@ -58,40 +64,43 @@ public record GapList(List<Gap> gaps, long omittedLength) {
     }
 
     /**
-     * Returns the longest time, within an interval, in which no worker received an acknowledgment. The value is exact
-     * if it exceeds every omitted gap, and otherwise an upper bound: leaving out workers only lengthens a gap, so the
-     * least bound over the workers with the most complete lists is taken.
+     * Returns the longest time without an acknowledgment, within an interval: the median, over the busiest workers, of
+     * the longest gap that each had at about the same time. Each length is taken on one clock, so an outage is not
+     * shortened by clock offsets or by one worker's late deliveries, and one worker's own stall is not an outage.
+     *
+     * @param workerLists the busiest worker's first
      */
     public static double computeLongestGapMs(List<GapList> workerLists, double startSeconds, double endSeconds) {
-        List<Gap> common =
-                List.of(new Gap((long) (startSeconds * SLOTS_PER_SECOND), (long) (endSeconds * SLOTS_PER_SECOND)));
-        long bound = common.getFirst().getLength();
-        for (GapList list : workerLists.stream()
-                .sorted(Comparator.comparingLong(GapList::omittedLength))
-                .toList()) {
-            common = intersectGaps(common, list.gaps);
-            bound = Math.min(bound, common.stream().mapToLong(Gap::getLength).reduce(list.omittedLength, Math::max));
-        }
-        return bound * 1e3 / SLOTS_PER_SECOND;
+        var interval = new Gap((long) (startSeconds * SLOTS_PER_SECOND), (long) (endSeconds * SLOTS_PER_SECOND));
+        List<long[]> workerLengths = workerLists.stream()
+                .limit(MAX_SAMPLED_WORKER_COUNT)
+                .map(list -> list.listLongestByWindow(interval))
+                .toList();
+        long longest = workerLengths.isEmpty()
+                ? interval.getLength()
+                : IntStream.range(0, workerLengths.getFirst().length)
+                        .mapToLong(window -> workerLengths.stream()
+                                .mapToLong(lengths -> lengths[window])
+                                .sorted()
+                                .toArray()[(workerLengths.size() - 1) / 2])
+                        .max()
+                        .orElseThrow();
+        return longest * 1e3 / SLOTS_PER_SECOND;
     }
 
-    private static List<Gap> intersectGaps(List<Gap> first, List<Gap> second) {
-        List<Gap> common = new ArrayList<>();
-        int firstIndex = 0;
-        int secondIndex = 0;
-        while (firstIndex < first.size() && secondIndex < second.size()) {
-            Gap left = first.get(firstIndex);
-            Gap right = second.get(secondIndex);
-            var overlap = new Gap(Math.max(left.start, right.start), Math.min(left.end, right.end));
-            if (overlap.getLength() > 0) {
-                common.add(overlap);
-            }
-            if (left.end < right.end) {
-                firstIndex++;
-            } else {
-                secondIndex++;
+    /** Returns a bound on the gaps in each window. Windows are twice {@link #MAX_SHIFT_SLOTS} long and overlap by half. */
+    private long[] listLongestByWindow(Gap interval) {
+        long[] lengths = new long[(int) (interval.getLength() / MAX_SHIFT_SLOTS) + 2];
+        Arrays.fill(lengths, Math.min(omittedLength, interval.getLength()));
+        for (Gap gap : gaps) {
+            long start = Math.max(gap.start, interval.start) - interval.start;
+            long end = Math.min(gap.end, interval.end) - interval.start;
+            if (end > start) {
+                for (int window = (int) (start / MAX_SHIFT_SLOTS); window <= end / MAX_SHIFT_SLOTS + 1; window++) {
+                    lengths[window] = Math.max(lengths[window], end - start);
+                }
             }
         }
-        return common;
+        return lengths;
     }
 }

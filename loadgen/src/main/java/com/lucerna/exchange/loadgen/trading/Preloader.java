@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.trading;
 
 import com.lucerna.exchange.checker.OrderTerms;
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.loadgen.plan.MarketPlan;
 import com.lucerna.exchange.loadgen.plan.PositionPlan;
@@ -16,7 +17,9 @@ import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,8 +48,9 @@ public final class Preloader {
                 plan.getMarkets().size(), workload.book().marketZipf());
     }
 
-    /** Sends the orders that open a client's positions, and its stops. */
-    public CompletableFuture<Boolean> openPositions(ClientSession session, int clientIndex) {
+    /** Sends the orders that open a client's positions, and its stops. Returns the terms of those that rested, by id. */
+    public CompletableFuture<Map<Long, Long>> openPositions(ClientSession session, int clientIndex) {
+        Map<Long, Long> restingTermsById = new HashMap<>();
         List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
         for (PositionPlan.Position position : plan.getPositions().listPositions(clientIndex)) {
             MarketPlan market = plan.getMarkets().get(position.marketIndex());
@@ -61,7 +65,13 @@ public final class Preloader {
                                     market.marketId(),
                                     isLong ? Side.BUY : Side.SELL,
                                     market.getStartPriceTicks(),
-                                    orderLots)));
+                                    orderLots),
+                    result -> restingTermsById.put(
+                            result.orderId(),
+                            OrderTerms.pack(
+                                    isLong,
+                                    market.getStartPriceTicks(),
+                                    result.filledLots() + result.remainingLots()))));
             if (position.stopPriceTicks() > 0) {
                 outcomes.add(placeWholeOrder(
                         session,
@@ -72,23 +82,32 @@ public final class Preloader {
                                 .setReduceOnly(true)
                                 .setTrigger(
                                         isLong ? TriggerKind.MARK_AT_OR_BELOW : TriggerKind.MARK_AT_OR_ABOVE,
-                                        position.stopPriceTicks())));
+                                        position.stopPriceTicks()),
+                        _ -> {}));
             }
         }
-        return Futures.joinAll(outcomes.stream());
+        return Futures.joinAll(outcomes.stream()).thenApply(_ -> Map.copyOf(restingTermsById));
     }
 
     /** A large order that meets many small ones stops at the match limit, so its remainder is sent again. */
     private static CompletableFuture<Boolean> placeWholeOrder(
-            ClientSession session, int clientIndex, long lots, LongFunction<OrderRequest> orderFactory) {
+            ClientSession session,
+            int clientIndex,
+            long lots,
+            LongFunction<OrderRequest> orderFactory,
+            Consumer<CommandResult> restingOrderConsumer) {
         return session.placeOrder(orderFactory.apply(lots)).thenCompose(result -> {
             boolean isCancelled = result.status() == OrderStatus.CANCELLED;
             if (!result.isOk() || (isCancelled && result.filledLots() == 0)) {
                 throw new IllegalStateException(
                         "An order that opens a position of clientIndex=" + clientIndex + " ended as " + result);
             }
+            if (result.status() == OrderStatus.OPEN) {
+                restingOrderConsumer.accept(result);
+            }
             return isCancelled
-                    ? placeWholeOrder(session, clientIndex, lots - result.filledLots(), orderFactory)
+                    ? placeWholeOrder(
+                            session, clientIndex, lots - result.filledLots(), orderFactory, restingOrderConsumer)
                     : CompletableFuture.completedFuture(true);
         });
     }

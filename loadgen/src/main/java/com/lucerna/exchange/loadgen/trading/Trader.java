@@ -20,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class Trader {
     private final int[] positionLots;
     private final BitSet affectedPhases = new BitSet(0);
     private @Nullable CompletableFuture<Boolean> idle;
+    private Map<Long, Long> openingTermsById = Map.of();
     private long lastClosedOrderId;
     private long watchedOrderId;
     private int watchCount;
@@ -71,6 +73,14 @@ public final class Trader {
 
     public ClientSession getSession() {
         return session;
+    }
+
+    /**
+     * Records the resting orders that open the trader's positions. They fill before the feed is observed, unless the
+     * worker of a counterparty is missing, so they are audited but are in neither the inventory nor the ledger.
+     */
+    public void setOpeningOrders(Map<Long, Long> termsById) {
+        openingTermsById = termsById;
     }
 
     /** Returns whether an event keeps the trader offline. */
@@ -144,6 +154,7 @@ public final class Trader {
                     for (int marketIndex = 0; marketIndex < positionLots.length; marketIndex++) {
                         filterOrders(marketIndex, audit::matchAcknowledgedOrder);
                     }
+                    openingTermsById.forEach(audit::matchAcknowledgedOrder);
                     audit.finishAudit();
                     return initialCount - getOrderCount();
                 });

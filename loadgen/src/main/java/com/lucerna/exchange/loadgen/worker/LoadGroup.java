@@ -78,7 +78,11 @@ final class LoadGroup {
             traders.add(trader);
             return trader.getSession()
                     .connect()
-                    .thenCompose(_ -> preloader.openPositions(trader.getSession(), clientIndex));
+                    .thenCompose(_ -> preloader.openPositions(trader.getSession(), clientIndex))
+                    .thenApply(termsById -> {
+                        trader.setOpeningOrders(termsById);
+                        return true;
+                    });
         });
     }
 
@@ -194,7 +198,7 @@ final class LoadGroup {
     }
 
     private CompletableFuture<Boolean> visitOfflineAccount(
-            int clientIndex, Function<ClientSession, CompletableFuture<Boolean>> task) {
+            int clientIndex, Function<ClientSession, CompletableFuture<?>> task) {
         ClientSession session = thread.createClientSession(clientIndex);
         return session.connect().thenCompose(_ -> task.apply(session)).thenApply(_ -> {
             // The session is still inside the callback that completed the task.
