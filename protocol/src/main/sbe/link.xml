@@ -83,6 +83,13 @@
     <field name="term" id="2" type="int64"/>
     <field name="releasedTerm" id="3" type="int64"/>
     <field name="releasedLogIndex" id="4" type="int64"/>
+    <field name="activeGeneration" id="5" type="int32" description="The latest generation that the shard has followed"/>
+  </sbe:message>
+  <!-- From any operator: this entry is committed, so report it in later recoveries. A WitnessReply confirms it. -->
+  <sbe:message name="CommitNotice" id="179">
+    <field name="generation" id="1" type="int32"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="logIndex" id="3" type="int64"/>
   </sbe:message>
 
   <!-- From the administrator, to every operator: abort this handoff unless it already has an outcome. -->
@@ -129,6 +136,8 @@
   <sbe:message name="PeerStatus" id="200">
     <field name="timeMs" id="1" type="int64"/>
     <field name="canLead" id="2" type="Flag"/>
+    <field name="position" id="3" type="int64" description="Of the sender's state, or of the snapshot that it loads"/>
+    <field name="maxReplayEntryCount" id="4" type="int64" description="Loading a snapshot is quicker than replaying more"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -5,6 +5,7 @@ import org.agrona.concurrent.NanoClock;
 /** The term, vote, role, commit index and time that election, replication and recovery share. */
 final class NodeState {
     private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 10;
+    private static final int ELECTION_TIMEOUTS_PER_FAILOVER = 4;
 
     final RaftConfig config;
     final RaftLog log;
@@ -27,6 +28,11 @@ final class NodeState {
     private boolean isLeaderConnected;
     private long leaderContactNs;
     private int activeVoterMask;
+
+    /** The last majority that a leader was in contact with, less the nodes that have failed since. */
+    private int lastMajorityMask;
+
+    private long majorityContactNs;
 
     NodeState(RaftConfig config, RaftLog log, RaftListener listener, NanoClock clock, long incarnation) {
         this.config = config;
@@ -156,6 +162,10 @@ final class NodeState {
         isLeaderConnected = true;
         leaderContactNs = nowNs;
         activeVoterMask = voterMask;
+        if (isMajority(voterMask)) {
+            lastMajorityMask = voterMask;
+            majorityContactNs = nowNs;
+        }
     }
 
     void recordLeaderLoss() {
@@ -169,6 +179,16 @@ final class NodeState {
 
     boolean hasLeaderWithMajorityExcluding(int nodeId) {
         return hasLiveLeader() && leaderId != nodeId && isMajority(activeVoterMask & ~(1 << nodeId));
+    }
+
+    void recordPeerFailure(int peerId) {
+        lastMajorityMask &= ~(1 << peerId);
+    }
+
+    /** Returns whether a majority without the failed nodes had a leader so recently that it should soon have the next. */
+    boolean isLeaderExpected() {
+        return isMajority(lastMajorityMask)
+                && nowNs - majorityContactNs < ELECTION_TIMEOUTS_PER_FAILOVER * electionTimeoutNs;
     }
 
     void advanceCommitIndex(long index) {

@@ -179,6 +179,7 @@ public final class RaftCore implements RaftNode {
     public void onLinkClosed(int peerId) {
         checkPeer(peerId);
         state.updateTime();
+        state.recordPeerFailure(peerId);
         if (state.isLeader()) {
             leader.restartStream(peerId);
         } else if (peerId == state.getLeaderId()) {
@@ -234,6 +235,11 @@ public final class RaftCore implements RaftNode {
     @Override
     public int getLeaderId() {
         return state.getLeaderId();
+    }
+
+    @Override
+    public boolean hasLiveLeader() {
+        return state.hasLiveLeader();
     }
 
     @Override

@@ -57,6 +57,9 @@ public interface RaftNode {
     /** Returns the leader of the current term, or {@link #NO_NODE}. */
     int getLeaderId();
 
+    /** Returns whether this node leads, or has heard the leader within the election timeout. */
+    boolean hasLiveLeader();
+
     /** Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. */
     long getTermStartIndex();
 

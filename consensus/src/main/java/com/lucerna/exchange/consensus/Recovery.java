@@ -115,7 +115,9 @@ final class Recovery {
     }
 
     void onRequest(int peerId, long term, long requestNonce) {
-        boolean isDeclined = state.hasLeaderWithMajorityExcluding(peerId);
+        state.recordPeerFailure(peerId);
+        // The query's term would abort an election that the other nodes can finish without this peer.
+        boolean isDeclined = state.hasLeaderWithMajorityExcluding(peerId) || state.isLeaderExpected();
         if (!isDeclined) {
             state.observeTerm(term);
         }

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     private final TestCluster cluster = TestCluster.createRunning(3, 1);
@@ -52,6 +53,26 @@ class RecoveryTest {
         assertThat(log.getCurrentTerm()).isEqualTo(term);
         assertThat(log.getVotedFor()).isNotEqualTo(RaftNode.NO_NODE);
         assertThat(log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void restartDuringElectionRaisesNoFurtherTerm(int nodeCount) {
+        for (int downtimeMs = 1; downtimeMs < 130; downtimeMs += 2) {
+            TestCluster failing = TestCluster.createRunning(nodeCount, downtimeMs);
+            failing.commitEntries(10);
+            failing.run(20);
+            int oldLeaderId = failing.findLeader();
+            long term = failing.getRaft(oldLeaderId).getTerm();
+            failing.isolate(oldLeaderId);
+            failing.run(downtimeMs);
+            failing.restart(oldLeaderId, failing.nodes[oldLeaderId].log.copyDurableState());
+            failing.heal();
+            failing.waitUntil(failing.getRaft(oldLeaderId)::isRecovered);
+            assertThat(failing.getRaft(oldLeaderId).getTerm())
+                    .as("downtimeMs=%d", downtimeMs)
+                    .isEqualTo(term + 1);
+        }
     }
 
     @Test

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.gateway.cluster.ContradictionException;
 import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,9 +72,36 @@ class WitnessTest {
     }
 
     @Test
-    void neverConnectsToAGenerationBeforeItsWatermark() {
+    void neverFollowsAGenerationBeforeItsWatermarkAndTellsItOfTheSuccessor() {
         var fixture = new ShardFixture(new Watermark(2, 1, 5, 5));
-        assertThat(fixture.operators.get(0).orderLink).isNull();
-        assertThat(fixture.operators.get(3).orderLink).isNotNull();
+        fixture.electLeader(0);
+        assertThat(fixture.leader.orderLink.flushedFrames)
+                .allMatch(frame -> Messages.getTemplateId(frame, 0) == ShardHelloDecoder.TEMPLATE_ID);
+
+        fixture.leader.orderLink.deliver(encode(
+                new WitnessRequestEncoder(), request -> request.generation(1).term(2)));
+        fixture.runUntilIdle();
+        assertThat(Messages.wrapDecoder(new WitnessReplyDecoder(), fixture.leader.orderLink.flushedFrames.getLast(), 0)
+                        .activeGeneration())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void witnessesCommitsOfAStandbyClusterUntilTheirTermIsSuperseded() {
+        ShardFixture fixture = ShardFixture.createStarted();
+        fixture.logIn(1, 0);
+        TestOperator standby = fixture.operators.get(3);
+        assertThat(sendCommitNotice(fixture, standby, 40)).containsExactly("witness term=7 index=40");
+        assertThat(askWitness(fixture, fixture.operators.get(4), 8)).containsExactly("witness term=7 index=40");
+        assertThat(sendCommitNotice(fixture, standby, 41)).containsExactly("witness term=7 index=40");
+        assertThat(askWitness(fixture, fixture.operators.get(1), 2)).containsExactly("witness term=1 index=111");
+    }
+
+    private static List<String> sendCommitNotice(ShardFixture fixture, TestOperator operator, long logIndex) {
+        operator.orderLink.deliver(encode(
+                new CommitNoticeEncoder(),
+                notice -> notice.generation(operator.generation).term(7).logIndex(logIndex)));
+        fixture.runUntilIdle();
+        return operator.takeReceived();
     }
 }

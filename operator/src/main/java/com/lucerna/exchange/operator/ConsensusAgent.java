@@ -15,6 +15,8 @@ import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.replica.CatchUpPlanner;
+import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.replica.OutputVerifier;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
@@ -58,6 +60,9 @@ final class ConsensusAgent implements Agent {
     private static final long LINK_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long HOUSEKEEPING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The time after a start within which running gateways reconnect. */
+    private static final long GATEWAY_RECONNECT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
     // The parts that OperatorReporter reads, on this agent's thread.
     final RaftNode raft;
     final PeerLinks peers;
@@ -79,6 +84,8 @@ final class ConsensusAgent implements Agent {
     private final Pipeline pipeline;
     private final LogAppender appender;
     private final Sequencer sequencer;
+    private final CommitWitnesses witnesses;
+    private final CatchUpPlanner catchUp;
     private final OutputReleaser releaser;
     private final AtomicBoolean isLogSpaceLow;
     private final PeerStatusEncoder peerStatusEncoder = new PeerStatusEncoder();
@@ -88,6 +95,8 @@ final class ConsensusAgent implements Agent {
     private volatile ServingStatus feedStatus;
     private volatile boolean isStopping;
     private boolean isElectable = true;
+    private boolean isAwaitingGateways = true;
+    private final long createdNs;
     private long nextLinkCheckNs;
     private long nextHousekeepingNs;
     private long electionCount;
@@ -139,13 +148,16 @@ final class ConsensusAgent implements Agent {
                 ? null
                 : new LogImporter(spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
-        orderPort = new OrderPort(spec, raft, sequencer, coordinator::requestAbort, clock.nanoTime());
+        witnesses = new CommitWitnesses(raft, log, replica);
+        catchUp = new CatchUpPlanner(spec, replica, restorer, snapshots);
+        orderPort = new OrderPort(spec, raft, sequencer, witnesses, coordinator::requestAbort, clock.nanoTime());
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, environment.getWaker(AgentRole.FEED));
         orderStatus = ServingStatus.createInitial(spec.getGeneration());
         feedStatus = orderStatus;
         nextLinkCheckNs = clock.nanoTime();
         nextHousekeepingNs = nextLinkCheckNs;
+        createdNs = nextLinkCheckNs;
     }
 
     /** Opens the ports. {@code periodicReportUpdater} will run on this agent's thread. */
@@ -195,6 +207,10 @@ final class ConsensusAgent implements Agent {
     private int executeEntries(long nowNs) {
         int workCount = restorer.maintainState(nowNs);
         workCount += replica.submitEntries(raft.getCommitIndex());
+        long noticeIndex = witnesses.pollNoticeIndex(nowNs);
+        if (noticeIndex > 0) {
+            orderPort.sendCommitNotice(raft.getTerm(), noticeIndex);
+        }
         if (sequencer.submitReads(pipeline) > 0) {
             replica.wakeEngine();
             workCount++;
@@ -210,10 +226,12 @@ final class ConsensusAgent implements Agent {
         return replica.isRetired() || replica.getCommittedState().getPhase() == HandoffPhase.SEALED;
     }
 
-    /** An operator that would keep clients waiting while it loads or replays leaves leadership to another. */
+    /** An operator that would keep clients waiting while it loads, replays or reconnects leaves leadership to another. */
     private void updateElectability() {
-        boolean isNowElectable =
-                !isStopping && replica.isLoaded() && (raft.getRole() == RaftRole.LEADER || !isLagging());
+        boolean isNowElectable = !isStopping
+                && !isAwaitingGateways
+                && replica.isLoaded()
+                && (raft.getRole() == RaftRole.LEADER || !isLagging());
         if (isNowElectable != isElectable) {
             isElectable = isNowElectable;
             raft.setElectable(isElectable);
@@ -260,6 +278,9 @@ final class ConsensusAgent implements Agent {
     private void runTimers(long nowNs) {
         nextLinkCheckNs = nowNs + LINK_CHECK_INTERVAL_NS;
         peers.maintainLinks(nowNs);
+        isAwaitingGateways = isAwaitingGateways
+                && nowNs - createdNs < GATEWAY_RECONNECT_NS
+                && orderPort.getConnectedShardCount() < spec.listShardIds().size();
         if (importer != null) {
             importer.maintainLinks(nowNs);
         }
@@ -278,6 +299,8 @@ final class ConsensusAgent implements Agent {
     private void sendPeerStatus(int peerId) {
         peers.beginMessage(peerStatusEncoder)
                 .timeMs(logClock.getWallTimeMs())
+                .position(catchUp.getPosition())
+                .maxReplayEntryCount(catchUp.getMaxReplayEntryCount())
                 .canLead(FrameWriter.toFlag(isElectable && !logSpace.isClosedToPins()));
         peers.sendMessage(peerId, peerStatusEncoder);
     }
@@ -340,6 +363,7 @@ final class ConsensusAgent implements Agent {
         public void onOpened(int peerId, Link link) {
             sendPeerStatus(peerId);
             verifier.resetPeer(peerId);
+            catchUp.resetPeer(peerId);
             raft.onLinkOpened(peerId);
         }
 
@@ -359,6 +383,12 @@ final class ConsensusAgent implements Agent {
 
         private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
             logClock.recordPeerTime(peerId, status.timeMs());
+            if (peerId == raft.getLeaderId()) {
+                catchUp.onLeaderStatus(status.position(), status.maxReplayEntryCount());
+            } else if (sequencer.isAccepting() && catchUp.isEarlyCheckpointDue(peerId, status.position())) {
+                LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
+                coordinator.requestEpochEnd();
+            }
             // A leader whose own disk is full would refuse orders that the others can still log.
             if (status.canLead() == Flag.YES
                     && logSpace.isClosedToNewOrders()

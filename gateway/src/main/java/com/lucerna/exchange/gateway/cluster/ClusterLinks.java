@@ -4,6 +4,7 @@ import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.lucerna.exchange.protocol.sbe.CommitNoticeDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
@@ -53,6 +54,9 @@ public final class ClusterLinks {
     private final OutputsDecoder outputsDecoder = new OutputsDecoder();
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
     private final List<Operator> operators = new ArrayList<>();
+
+    /** Those and the operators of earlier generations in the directory, which need a witness in a recovery. */
+    private final List<Operator> witnessedOperators = new ArrayList<>();
 
     private List<ClusterEndpoints> clusters = List.of();
     private @Nullable OperatorLink leader;
@@ -225,8 +229,8 @@ public final class ClusterLinks {
             minFeedPosition = sampledPosition;
             sampledPosition = leader == null ? sampledPosition : leader.getVerifiedPosition();
         }
-        for (int index = 0; index < operators.size(); index++) {
-            OperatorLink link = operators.get(index).orderLink();
+        for (int index = 0; index < witnessedOperators.size(); index++) {
+            OperatorLink link = witnessedOperators.get(index).orderLink();
             link.pollTimers(nowNs);
             link.sendHeartbeatIfDue(nowNs);
         }
@@ -238,18 +242,19 @@ public final class ClusterLinks {
     }
 
     private void updateOperators() {
-        List<Operator> obsoleteOperators = new ArrayList<>(operators);
-        operators.clear();
+        List<Operator> obsoleteOperators = new ArrayList<>(witnessedOperators);
+        witnessedOperators.clear();
         for (ClusterEndpoints cluster : clusters) {
-            if (cluster.generation() < generation) {
-                continue;
-            }
             for (int operatorId = 0; operatorId < cluster.operators().size(); operatorId++) {
                 var identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, cluster.generation(), operatorId);
-                operators.add(reuseOrCreate(
+                witnessedOperators.add(reuseOrCreate(
                         obsoleteOperators, identity, cluster.operators().get(operatorId)));
             }
         }
+        operators.clear();
+        witnessedOperators.stream()
+                .filter(operator -> operator.orderLink().getIdentity().generation() >= generation)
+                .forEach(operators::add);
         for (Operator operator : obsoleteOperators) {
             operator.orderLink().disconnect("its cluster is no longer a candidate");
         }
@@ -285,10 +290,12 @@ public final class ClusterLinks {
             return;
         }
         if (sourceGeneration != generation) {
-            // Makes the next directory poll close the links to earlier generations.
+            // Makes the next directory poll stop selecting operators of earlier generations.
             clusters = List.of();
             nextDirectoryPollNs = leaderTimeReceiveNs + DIRECTORY_INTERVAL_NS;
         }
+        // An operator can have reported RETIRED for a COMMIT that a rollback then lost before anyone acted on it.
+        retiredGeneration = Math.min(retiredGeneration, sourceGeneration - 1);
         leader = source;
         generation = sourceGeneration;
         term = source.getTerm();
@@ -324,13 +331,22 @@ public final class ClusterLinks {
     }
 
     private void onWitnessRequest(OperatorLink source, WitnessRequestDecoder request) {
-        WitnessReplyEncoder reply = source.begin(new WitnessReplyEncoder());
-        witness.adoptTerm(request.generation(), request.term(), reply);
-        source.send(reply);
-        source.flush();
+        witness.adoptTerm(request.generation(), request.term());
+        sendWitnessReply(source, request.generation());
         if (!witness.isTermCurrent(generation, term)) {
             leader = null;
         }
+    }
+
+    private void onCommitNotice(OperatorLink source, CommitNoticeDecoder notice) {
+        witness.recordCommit(notice.generation(), notice.term(), notice.logIndex());
+        sendWitnessReply(source, notice.generation());
+    }
+
+    private void sendWitnessReply(OperatorLink target, int requestGeneration) {
+        target.send(witness.encodeReply(requestGeneration, target.begin(new WitnessReplyEncoder()))
+                .activeGeneration(generation));
+        target.flush();
     }
 
     private final class Handler implements OperatorLink.Handler {
@@ -343,6 +359,8 @@ public final class ClusterLinks {
                 case OutputsDecoder.TEMPLATE_ID -> onOutputs(wrapDecoder(outputsDecoder, buffer, offset));
                 case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
                 case OperatorStatusDecoder.TEMPLATE_ID -> onStatus(source);
+                case CommitNoticeDecoder.TEMPLATE_ID ->
+                    onCommitNotice(source, wrapDecoder(new CommitNoticeDecoder(), buffer, offset));
                 case WitnessRequestDecoder.TEMPLATE_ID ->
                     onWitnessRequest(source, wrapDecoder(new WitnessRequestDecoder(), buffer, offset));
                 default -> {

@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.CommitNoticeDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
@@ -37,6 +38,7 @@ final class OperatorFrames {
                 new OutputsDecoder(),
                 new LinkReplyDecoder(),
                 new WitnessRequestDecoder(),
+                new CommitNoticeDecoder(),
                 new StreamStartDecoder(),
                 new StreamRecordsDecoder(),
                 new ResultDecoder(),

@@ -36,6 +36,7 @@ public final class OperatorLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorLink.class);
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
     private static final long HEARTBEAT_INTERVAL_NS = SECONDS.toNanos(1);
+    private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(75);
     private static final long MIN_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(20);
     private static final long MAX_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(250);
 
@@ -102,9 +103,13 @@ public final class OperatorLink {
         }
     }
 
-    /** Repeats the hello on an idle link, because a leader ends the sessions of a shard that stays silent. */
+    /**
+     * Repeats the hello on an idle link, because a leader ends the sessions of a shard that stays silent. It is repeated
+     * sooner to a silent operator, whose host resets the connection if it has rebooted.
+     */
     void sendHeartbeatIfDue(long nowNs) {
-        if (isOpen && nowNs - lastSendNs >= HEARTBEAT_INTERVAL_NS) {
+        long intervalNs = nowNs - lastReceiveNs >= PROBE_INTERVAL_NS ? PROBE_INTERVAL_NS : HEARTBEAT_INTERVAL_NS;
+        if (isOpen && nowNs - lastSendNs >= intervalNs) {
             sendHello();
             flush();
         }

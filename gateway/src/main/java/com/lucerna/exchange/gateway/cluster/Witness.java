@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.sbe.WitnessReplyEncoder;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -14,6 +15,7 @@ final class Witness {
 
     private final WatermarkStore store;
     private final Long2LongHashMap adoptedTermsByGeneration = new Long2LongHashMap(0);
+    private final Int2ObjectHashMap<Watermark> commitsByGeneration = new Int2ObjectHashMap<>();
     private int generation;
     private long term;
     private long logIndex;
@@ -54,15 +56,35 @@ final class Witness {
         position = Math.max(position, outputPosition);
     }
 
-    /** Rejects lower terms of that generation from now on, and fills in the reply. */
-    void adoptTerm(int requestGeneration, long requestTerm, WitnessReplyEncoder reply) {
+    /** Remembers a committed entry that has effects outside its cluster, unless its term has been superseded. */
+    void recordCommit(int entryGeneration, long entryTerm, long entryIndex) {
+        var entry = new Watermark(entryGeneration, entryTerm, entryIndex, 0);
+        if (isTermCurrent(entryGeneration, entryTerm) && entry.isAfter(getWitnessedEntry(entryGeneration))) {
+            commitsByGeneration.put(entryGeneration, entry);
+            if (entryGeneration == generation) {
+                recordRelease(entryGeneration, entryTerm, entryIndex, 0);
+            }
+        }
+    }
+
+    /** Rejects lower terms of that generation from now on. */
+    void adoptTerm(int requestGeneration, long requestTerm) {
         if (requestTerm > adoptedTermsByGeneration.get(requestGeneration)) {
             adoptedTermsByGeneration.put(requestGeneration, requestTerm);
         }
-        reply.generation(requestGeneration).term(requestTerm);
-        if (requestGeneration == generation) {
-            reply.releasedTerm(term).releasedLogIndex(logIndex);
-        }
+    }
+
+    WitnessReplyEncoder encodeReply(int requestGeneration, WitnessReplyEncoder reply) {
+        Watermark entry = getWitnessedEntry(requestGeneration);
+        return reply.generation(requestGeneration)
+                .term(adoptedTermsByGeneration.get(requestGeneration))
+                .releasedTerm(entry.term())
+                .releasedLogIndex(entry.logIndex());
+    }
+
+    private Watermark getWitnessedEntry(int entryGeneration) {
+        Watermark commit = commitsByGeneration.getOrDefault(entryGeneration, Watermark.NONE);
+        return entryGeneration == generation && getWatermark().isAfter(commit) ? getWatermark() : commit;
     }
 
     void saveIfDue(long nowNs) {

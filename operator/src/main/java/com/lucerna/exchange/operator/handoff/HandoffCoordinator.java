@@ -41,6 +41,7 @@ public final class HandoffCoordinator implements EpochEnder {
     private long sealIndex;
     private long sealTimeNs;
     private long reportTimeoutMs;
+    private long requestedEpoch;
     private long postponedEpoch;
     private long postponementStartMs;
     private long lastPauseUs;
@@ -73,6 +74,7 @@ public final class HandoffCoordinator implements EpochEnder {
     /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
     public boolean advanceHandoff(long nowNs) {
         replica.observeActiveGeneration(Math.max(candidates.getActiveSuccessor(), registry.getConfirmedGeneration()));
+        replica.observeActiveGeneration(snapshots.getStatus().successorGeneration());
         if (!appender.isActiveLeader()) {
             return false;
         }
@@ -110,9 +112,15 @@ public final class HandoffCoordinator implements EpochEnder {
                 && appendAbort("the new cluster did not report within timeoutMs=" + reportTimeoutMs);
     }
 
+    /** Ends the committed epoch early, if this operator leads while it lasts. */
+    public void requestEpochEnd() {
+        requestedEpoch = replica.getCommittedState().getEpoch();
+    }
+
     @Override
     public boolean isEpochEndRequested() {
-        return appender.getProjectedState().getEpoch() == postponedEpoch;
+        long epoch = appender.getProjectedState().getEpoch();
+        return epoch == requestedEpoch || epoch == postponedEpoch;
     }
 
     /**
@@ -124,7 +132,7 @@ public final class HandoffCoordinator implements EpochEnder {
         if (!isLastEpoch()) {
             return false;
         }
-        if (!isEpochEndRequested()) {
+        if (postponedEpoch != appender.getProjectedState().getEpoch()) {
             postponedEpoch = appender.getProjectedState().getEpoch();
             postponementStartMs = timeMs;
         }
@@ -175,7 +183,7 @@ public final class HandoffCoordinator implements EpochEnder {
                 && raft.isRecovered()
                 && replica.isActivated()
                 && !replica.isRetired()
-                && replica.isPhaseVerified()
+                && replica.isPhaseFinal()
                 && replica.getCommittedState().isAborted(announced.announcementId())) {
             snapshots.certifyAbort(announced.announcementId());
         }

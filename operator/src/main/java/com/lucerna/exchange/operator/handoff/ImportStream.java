@@ -21,6 +21,7 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
     private long nextPosition;
     private long appendedBytes;
     private long grantedLimit;
+    private boolean isContradicted;
 
     ImportStream(LogAppender appender, int windowBytes) {
         this.appender = appender;
@@ -34,6 +35,7 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
         nextPosition = fromPosition;
         appendedBytes = 0;
         grantedLimit = 0;
+        isContradicted = false;
     }
 
     long getStreamId() {
@@ -47,6 +49,11 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
 
     boolean isEmpty() {
         return entries.isEmpty();
+    }
+
+    /** Returns whether the next entry cannot follow the imported ones, which a rollback in the source must have replaced. */
+    boolean isContradicted() {
+        return isContradicted;
     }
 
     boolean isGrantDue() {
@@ -97,7 +104,9 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
 
     @Override
     public boolean onMessage(MutableDirectBuffer buffer, int offset, int length, int headOffset) {
-        boolean isAppended = appender.hasCapacity()
+        isContradicted = !appender.getProjectedState().isContinuedBy(entry.wrap(buffer, offset, length));
+        boolean isAppended = !isContradicted
+                && appender.hasCapacity()
                 && appender.getOutstandingBytes() < windowBytes
                 && appender.appendEncodedEntry(buffer, offset, length);
         appendedBytes += isAppended ? length : 0;

@@ -6,6 +6,7 @@ import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
 import com.lucerna.exchange.transport.Link;
@@ -61,7 +62,7 @@ final class LogExport implements AutoCloseable {
         int readCount = 0;
         while (readCount < MAX_ENTRIES_PER_CYCLE && sentBytes < cycleLimit && nextIndex <= replica.getVerifiedIndex()) {
             isPruned = isPruned || nextIndex <= log.getBaseIndex();
-            if (isPruned || !reader.tryRead(nextIndex)) {
+            if (isPruned || !reader.tryRead(nextIndex) || isUnwitnessedCommit()) {
                 break;
             }
             visitEntry();
@@ -72,6 +73,16 @@ final class LogExport implements AutoCloseable {
             frame.sendFrame(link);
         }
         return readCount;
+    }
+
+    /** Green trades once it has COMMIT, so this cluster must no longer be able to lose that entry and abort. */
+    private boolean isUnwitnessedCommit() {
+        return !replica.isWitnessed(nextIndex)
+                && reader.getType() == EntryType.APPLICATION
+                && entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength())
+                                .getKind()
+                        == EntryKind.COMMIT
+                && entry.getPosition() == nextPosition;
     }
 
     private void visitEntry() {

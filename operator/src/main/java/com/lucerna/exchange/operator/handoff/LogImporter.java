@@ -129,7 +129,12 @@ public final class LogImporter implements OperatorLink.Handler {
                 selectSource(nowNs);
             }
             workCount = appender.isReady() ? stream.appendEntries() : 0;
-            if (sourceId != NO_SOURCE && stream.isGrantDue()) {
+            if (stream.isContradicted()) {
+                long position = appender.getProjectedState().getPosition() + 1;
+                stopStream();
+                restorer.requestLaterState(
+                        position, "the source cluster has replaced entries before position=" + position);
+            } else if (sourceId != NO_SOURCE && stream.isGrantDue()) {
                 sendRequest(stream.getNextPosition());
             }
         } else {

@@ -54,6 +54,9 @@ public final class Replica {
     private long baseIndex;
     private long lastEpochEndTimeMs;
     private long epochEntryBytes;
+    private long epochStartPosition;
+    private long lastEpochEntryBytes;
+    private long lastEpochEntryCount;
     private long submittedIndex;
     private long hashedIndex;
     private long verifiedIndex;
@@ -62,6 +65,9 @@ public final class Replica {
     private long verifiedPosition;
     private long verifiedTimeMs;
     private long lastHandoffIndex;
+    private long lastControlIndex;
+    private long witnessedIndex;
+    private @Nullable FrozenEpoch unwitnessedEpoch;
     private long activationIndex = Long.MAX_VALUE;
     private long requiredPosition;
     private @Nullable Divergence divergence;
@@ -89,6 +95,12 @@ public final class Replica {
         verifiedPosition = 0;
         requiredPosition = 0;
         divergence = null;
+        lastControlIndex = 0;
+        witnessedIndex = 0;
+        if (unwitnessedEpoch != null) {
+            unwitnessedEpoch.engine().close();
+            unwitnessedEpoch = null;
+        }
     }
 
     boolean canLoadState() {
@@ -104,6 +116,7 @@ public final class Replica {
         chain = new OutputChain(restored.cluster().getOutputHash());
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = committedState.getPosition();
+        epochStartPosition = basePosition;
         epochEntryBytes = 0;
         isAlignedWithLog = restored.address().generation() == generation;
         submittedIndex = isAlignedWithLog ? restored.address().index() : 0;
@@ -114,6 +127,7 @@ public final class Replica {
         verifiedPosition = committedState.getPosition();
         verifiedTimeMs = committedState.getTimeMs();
         lastHandoffIndex = submittedIndex;
+        witnessedIndex = submittedIndex;
         activationIndex = committedState.getGeneration() >= generation ? submittedIndex : Long.MAX_VALUE;
         if (isAlignedWithLog) {
             history.appendHash(submittedIndex, verifiedPosition, verifiedTimeMs, chain.getHash());
@@ -174,8 +188,12 @@ public final class Replica {
     }
 
     private void noteControlEntry(long index) {
+        lastControlIndex = index;
         if (entry.getKind().isEpochEnd()) {
             lastEpochEndTimeMs = committedState.getTimeMs();
+            lastEpochEntryBytes = epochEntryBytes;
+            lastEpochEntryCount = committedState.getPosition() - epochStartPosition;
+            epochStartPosition = committedState.getPosition();
             epochEntryBytes = 0;
         }
         if (entry.getKind() == EntryKind.EPOCH_END) {
@@ -240,12 +258,41 @@ public final class Replica {
             history.appendHash(slot.index, slot.position, slot.timeMs, chain.getHash());
         }
         if (slot.frozenEngine != null && slot.frozenCluster != null) {
-            snapshots.saveSnapshot(new FrozenEpoch(
+            unwitnessedEpoch = new FrozenEpoch(
                     new LogAddress(generation, slot.index, slot.term),
                     new ClusterChunk(slot.frozenCluster, chain.copyHash()),
-                    slot.frozenEngine));
+                    slot.frozenEngine);
             slot.frozenEngine = null;
+            saveSnapshotIfWitnessed();
         }
+    }
+
+    private void saveSnapshotIfWitnessed() {
+        if (unwitnessedEpoch != null && isWitnessed(unwitnessedEpoch.address().index())) {
+            saveWaitingSnapshot();
+        }
+    }
+
+    void saveWaitingSnapshot() {
+        if (unwitnessedEpoch != null) {
+            snapshots.saveSnapshot(unwitnessedEpoch);
+            unwitnessedEpoch = null;
+        }
+    }
+
+    /** Records that the committed entries up to {@code index} survive a rollback; see {@link CommitWitnesses}. */
+    void markWitnessed(long index) {
+        witnessedIndex = Math.max(witnessedIndex, Math.min(index, submittedIndex));
+        saveSnapshotIfWitnessed();
+    }
+
+    public boolean isWitnessed(long index) {
+        return index <= witnessedIndex;
+    }
+
+    /** Returns the index of the last epoch end or handoff entry submitted since the state was loaded, or 0. */
+    long getLastControlIndex() {
+        return lastControlIndex;
     }
 
     public void wakeEngine() {
@@ -302,6 +349,11 @@ public final class Replica {
         return isLoaded && verifiedIndex >= lastHandoffIndex;
     }
 
+    /** Returns whether that phase is also witnessed. */
+    public boolean isPhaseFinal() {
+        return isPhaseVerified() && isWitnessed(lastHandoffIndex);
+    }
+
     /** Returns whether this cluster is the first one, or has verified the COMMIT that made it active. */
     public boolean isActivated() {
         return isLoaded && verifiedIndex >= activationIndex;
@@ -313,11 +365,14 @@ public final class Replica {
     }
 
     /**
-     * Records that a cluster is known to have become active, from its own report or from the registry. This log may
-     * never say so: the gateways stop witnessing it at the handoff, so a rolled-back disk can lose COMMIT unnoticed.
+     * Records that a cluster is known to have become active, from its own report, a gateway or the registry. This log may
+     * never say so: the gateways stop witnessing it after the handoff, so a rolled-back disk can lose COMMIT unnoticed.
      */
     public void observeActiveGeneration(int activeGeneration) {
-        observedGeneration = Math.max(observedGeneration, activeGeneration);
+        if (activeGeneration > Math.max(observedGeneration, generation)) {
+            observedGeneration = activeGeneration;
+            snapshots.saveSuccessor(activeGeneration);
+        }
     }
 
     /** Returns the epoch of the snapshot that the state was loaded from. */
@@ -341,6 +396,16 @@ public final class Replica {
     /** Returns the size of the submitted entries of the epoch of {@link #getCommittedState()}. */
     public long getEpochEntryBytes() {
         return epochEntryBytes;
+    }
+
+    long getEpochStartPosition() {
+        return epochStartPosition;
+    }
+
+    /** Returns the mean size of the entries of this epoch and the last one. */
+    long getMeanEntryBytes() {
+        long entryCount = lastEpochEntryCount + committedState.getPosition() - epochStartPosition;
+        return Math.max(LogEntry.HEADER_BYTES, (lastEpochEntryBytes + epochEntryBytes) / Math.max(1, entryCount));
     }
 
     public HashHistory getHistory() {

@@ -83,6 +83,15 @@ public final class StateRestorer {
         isPositionBeyondBase = true;
     }
 
+    /** Chooses a snapshot again. A restore in progress keeps its minimums. */
+    void requestNewestSnapshot(String reason) {
+        if (replica.isLoaded()) {
+            requestRestore(0, reason);
+        } else if (requestedReason == null) {
+            requestedReason = reason;
+        }
+    }
+
     public int maintainState(long nowNs) {
         if (replica.isLoaded()) {
             checkState(nowNs);
@@ -142,10 +151,15 @@ public final class StateRestorer {
             outvotedBaseEpoch = replica.getBaseEpoch();
         }
         retryDeadlineNs = nowNs + TimeUnit.MILLISECONDS.toNanos(spec.settings().outvoteRetryMs());
-        long basePosition = replica.getBasePosition();
-        requestRestore(
-                isAwaitingLaterSnapshot ? basePosition + 1 : 0,
-                "it diverged at or before position=" + divergence.position());
+        String reason = "it diverged at or before position=" + divergence.position();
+        if (!isAwaitingLaterSnapshot) {
+            requestRestore(0, reason);
+        } else if (replica.isActivated()) {
+            requestRestore(replica.getBasePosition() + 1, reason);
+        } else {
+            // The imported entries may be ones that the source cluster has lost, and only its snapshots lead past them.
+            requestLaterState(Math.max(replica.getBasePosition() + 1, divergence.position()), reason);
+        }
     }
 
     private RestoredEpoch createGenesis() {
@@ -156,7 +170,7 @@ public final class StateRestorer {
     }
 
     private void installState(RestoredEpoch restored) {
-        LogAddress address = restored.address();
+        LogAddress address = isReplaced(restored.address()) ? new LogAddress(0, 0, 0) : restored.address();
         if (address.generation() == spec.getGeneration() && address.index() > 0) {
             raft.onSnapshotInstalled(address.index(), address.term());
         }
@@ -165,6 +179,17 @@ public final class StateRestorer {
                 log.getBaseIndex());
         isAwaitingLaterSnapshot = false;
         LOG.info("Restored epoch={} position={} from {}", replica.getBaseEpoch(), replica.getBasePosition(), address);
+    }
+
+    /**
+     * Returns whether this log has committed a later term at or before a snapshot's entry, so that an unwitnessed rollback
+     * has lost that entry. The snapshot is then located by its input position, like one of the source cluster.
+     */
+    private boolean isReplaced(LogAddress address) {
+        long index = Math.min(address.index(), raft.getCommitIndex());
+        return address.generation() == spec.getGeneration()
+                && index >= log.getBaseIndex()
+                && log.getTerm(index) > address.term();
     }
 
     /** Frees the engine of a restore that will not be installed, now or when it completes. */

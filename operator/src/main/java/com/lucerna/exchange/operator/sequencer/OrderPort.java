@@ -4,11 +4,13 @@ import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
@@ -23,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,7 @@ public final class OrderPort extends FrameListener {
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final Sequencer sequencer;
+    private final CommitWitnesses witnesses;
     private final LongConsumer abortRequestHandler;
     private final Shard[] shards;
     private final @Nullable Shard[] shardsById;
@@ -49,10 +53,16 @@ public final class OrderPort extends FrameListener {
     private boolean isReadingPaused;
 
     public OrderPort(
-            OperatorSpec spec, RaftNode raft, Sequencer sequencer, LongConsumer abortRequestHandler, long nowNs) {
+            OperatorSpec spec,
+            RaftNode raft,
+            Sequencer sequencer,
+            CommitWitnesses witnesses,
+            LongConsumer abortRequestHandler,
+            long nowNs) {
         this.spec = spec;
         this.raft = raft;
         this.sequencer = sequencer;
+        this.witnesses = witnesses;
         this.abortRequestHandler = abortRequestHandler;
         List<Integer> shardIds = spec.listShardIds();
         shards = shardIds.stream().map(Shard::new).toArray(Shard[]::new);
@@ -125,9 +135,21 @@ public final class OrderPort extends FrameListener {
         WitnessRequestEncoder request = writer.begin(new WitnessRequestEncoder())
                 .generation(spec.getGeneration())
                 .term(term);
+        sendToShards(request);
+    }
+
+    /** Asks every connected shard to witness a committed entry. */
+    public void sendCommitNotice(long term, long logIndex) {
+        sendToShards(writer.begin(new CommitNoticeEncoder())
+                .generation(spec.getGeneration())
+                .term(term)
+                .logIndex(logIndex));
+    }
+
+    private void sendToShards(MessageEncoderFlyweight message) {
         for (Shard shard : shards) {
             if (shard.link != null) {
-                writer.send(shard.link, request);
+                writer.send(shard.link, message);
             }
         }
     }
@@ -220,6 +242,7 @@ public final class OrderPort extends FrameListener {
                 WitnessReplyDecoder reply = frame.decode(new WitnessReplyDecoder());
                 if (reply.generation() == spec.getGeneration()) {
                     raft.onWitnessReport(shard.id, reply.term(), reply.releasedTerm(), reply.releasedLogIndex());
+                    witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex(), reply.activeGeneration());
                 }
             }
             case ShardHelloDecoder.TEMPLATE_ID -> {}

@@ -32,6 +32,9 @@ public interface SnapshotService {
      */
     void certifyAbort(long announcementId);
 
+    /** Makes it durable that {@code generation} has taken over, so that the status reports it after a restart. */
+    void saveSuccessor(int generation);
+
     /** Writes {@code text} to a new file in the evidence directory. {@code name} is a valid file name. */
     void saveEvidence(String name, String text);
 

@@ -14,6 +14,9 @@ package com.lucerna.exchange.operator.service;
  * @param prunableIndex the index, in this cluster's log, of the newest majority-signed snapshot that this operator and
  *     a majority of its cluster hold
  * @param lastSaveDurationMs the time from the freeze until the newest snapshot was durable
+ * @param certifiedPosition the input position of {@code certifiedEpoch}
+ * @param loadingPosition the input position of the snapshot that is being loaded, or 0
+ * @param successorGeneration the latest generation that is known to have taken over from this cluster, or 0
  */
 public record SnapshotStatus(
         long savedEpoch,
@@ -24,6 +27,9 @@ public record SnapshotStatus(
         long outvotedEpoch,
         long prunableIndex,
         long lastSaveDurationMs,
-        long lastSnapshotBytes) {
-    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0);
+        long lastSnapshotBytes,
+        long certifiedPosition,
+        long loadingPosition,
+        int successorGeneration) {
+    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

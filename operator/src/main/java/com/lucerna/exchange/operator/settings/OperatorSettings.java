@@ -13,6 +13,7 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param maxUnverifiedBytes the input backlog at which all requests are refused; at a quarter, new orders are
  * @param maxLinkQueueBytes the unsent bytes at which a link is closed
  * @param importWindowBytes the entry bytes in transit from the source cluster
+ * @param catchUpReplayBytes the entry bytes that an operator replays rather than load a snapshot; at least half a snapshot
  * @param shardTimeoutMs the silence of a gateway shard after which its sessions are disconnected
  * @param hashTieTimeoutMs how long disagreeing operators wait for a majority before they all restore a snapshot
  * @param outvoteRetryMs how long an operator that diverged again on replay waits for a later snapshot
@@ -28,6 +29,7 @@ public record OperatorSettings(
         int maxUnverifiedBytes,
         int maxLinkQueueBytes,
         int importWindowBytes,
+        int catchUpReplayBytes,
         int shardTimeoutMs,
         int hashTieTimeoutMs,
         int outvoteRetryMs,
@@ -37,11 +39,13 @@ public record OperatorSettings(
     public static final int MAX_HANDOFF_TIMEOUT_MS = 500;
 
     public static final OperatorSettings DEFAULT = new OperatorSettings(
-            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 5000, 3000, 60_000, 250, 250);
+            8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000, 250,
+            250);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
-            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 5000, 3000, 10_000, 250, 250);
+            256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 32 << 10, 5000, 3000, 10_000, 250,
+            250);
 
     public OperatorSettings {
         checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64);
@@ -52,6 +56,7 @@ public record OperatorSettings(
         checkRange("max_unverified_bytes", maxUnverifiedBytes, 64 << 10, 256 << 20);
         checkRange("max_link_queue_bytes", maxLinkQueueBytes, 1 << 20, 1 << 30);
         checkRange("import_window_bytes", importWindowBytes, 1 << 10, maxLinkQueueBytes / 2);
+        checkRange("catch_up_replay_bytes", catchUpReplayBytes, 1 << 10, Integer.MAX_VALUE);
         checkRange("shard_timeout_ms", shardTimeoutMs, 2000, 3_600_000);
         checkRange("hash_tie_timeout_ms", hashTieTimeoutMs, 1, 3_600_000);
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);

@@ -40,6 +40,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             new ManyToOneConcurrentArrayQueue<>(COMMAND_CAPACITY);
     private final List<SnapshotPeer> peers = new ArrayList<>();
     private final SnapshotStore store;
+    private final SuccessorMarker successor;
     private final SnapshotServer server;
     private final Certifier certifier;
     private final RegistryPublisher publisher;
@@ -61,6 +62,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         var io = new BlockIo(context.settings().ioBlockKib());
         var files = new SnapshotFiles(context.volume(), io);
         store = new SnapshotStore(context, files);
+        successor = new SuccessorMarker(context.volume(), files);
         server = new SnapshotServer(context, store, io);
         certifier = new Certifier(context, store, peers);
         publisher = new RegistryPublisher(context, store, certifier);
@@ -110,6 +112,12 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         if (announcementId != lastAbortId && offerCommand(() -> certifier.signAbort(announcementId))) {
             lastAbortId = announcementId;
         }
+    }
+
+    @Override
+    public void saveSuccessor(int generation) {
+        successor.setGeneration(generation);
+        context.wakeAgent().run();
     }
 
     @Override
@@ -241,6 +249,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             Set<Long> pinnedEpochs = new TreeSet<>(server.getPinnedEpochs());
             restorer.findLoadingEpoch().ifPresent(pinnedEpochs::add);
             store.deleteObsoleteFiles(pinnedEpochs);
+            successor.saveIfChanged();
             certifier.updateVotes(signablePosition.getAcquire());
             publisher.updateQueue();
             updatePrunableIndex();
@@ -289,6 +298,9 @@ public final class SnapshotAgent implements Agent, SnapshotService {
                 certifier.getOutvotedEpoch(),
                 prunableIndex,
                 saver.getLastDurationMs(),
-                newest.map(SnapshotManifest::getFileBytes).orElse(0L));
+                newest.map(SnapshotManifest::getFileBytes).orElse(0L),
+                store.findLatestCertified().map(Checkpoint::inputPosition).orElse(0L),
+                restorer.getLoadingPosition(),
+                successor.getGeneration());
     }
 }

@@ -54,6 +54,10 @@ final class SnapshotLoader implements AutoCloseable {
         return manifest.getEpoch();
     }
 
+    long getPosition() {
+        return manifest.getCheckpoint().inputPosition();
+    }
+
     boolean isDownload() {
         return isDownload;
     }

@@ -29,6 +29,7 @@ final class SnapshotPeer implements LinkListener {
     private PeerSummary summary = PeerSummary.EMPTY;
     private int connectionNumber;
     private boolean isContacted;
+    private boolean hasSummary;
     /** The time of the next connection attempt or, while there is a link, of its timeout. */
     private long deadlineNs;
 
@@ -56,6 +57,11 @@ final class SnapshotPeer implements LinkListener {
     /** Returns whether the first connection attempt has brought a summary or has failed. */
     boolean isContacted() {
         return isContacted;
+    }
+
+    /** Returns whether the present connection has brought a summary. */
+    boolean hasSummary() {
+        return hasSummary;
     }
 
     boolean isInOwnCluster() {
@@ -135,6 +141,7 @@ final class SnapshotPeer implements LinkListener {
 
     private void setSummary(PeerSummary newSummary) {
         isContacted = true;
+        hasSummary = link != null;
         if (!newSummary.equals(summary)) {
             summary = newSummary;
             listener.onSummaryChange();

@@ -23,7 +23,7 @@ final class SnapshotRestorer {
     private static final long MANIFEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
     /** Longer than a link's timeout, after which its requests move to other peers. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
-    /** The longest wait, after a start, for the first summary of each of this cluster's peers. */
+    /** The longest wait, after a start, for the first summaries of this cluster's peers. */
     private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final SnapshotContext context;
@@ -62,6 +62,10 @@ final class SnapshotRestorer {
 
     Optional<Long> findLoadingEpoch() {
         return Optional.ofNullable(loader).map(SnapshotLoader::getEpoch);
+    }
+
+    long getLoadingPosition() {
+        return loader == null ? 0 : loader.getPosition();
     }
 
     void startRestore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result) {
@@ -121,7 +125,7 @@ final class SnapshotRestorer {
             return 1;
         }
         long nowNs = context.clock().nanoTime();
-        if (nowNs < deadlineNs || (nowNs - current.startNs() < CONTACT_TIMEOUT_NS && isAnyPeerUncontacted())) {
+        if (nowNs < deadlineNs || (nowNs - current.startNs() < CONTACT_TIMEOUT_NS && isAwaitingSummaries())) {
             return 0;
         }
         deadlineNs = nowNs + SELECTION_INTERVAL_NS;
@@ -145,8 +149,13 @@ final class SnapshotRestorer {
         return 1;
     }
 
-    private boolean isAnyPeerUncontacted() {
-        return peers.stream().anyMatch(peer -> peer.isInOwnCluster() && !peer.isContacted());
+    /** A majority holds each certified snapshot, so the summaries of a majority suffice. */
+    private boolean isAwaitingSummaries() {
+        List<SnapshotPeer> ownPeers =
+                peers.stream().filter(SnapshotPeer::isInOwnCluster).toList();
+        return !ownPeers.stream().allMatch(SnapshotPeer::isContacted)
+                && 1 + ownPeers.stream().filter(SnapshotPeer::hasSummary).count()
+                        < context.cluster().getMajorityCount();
     }
 
     /** Returns the newest acceptable snapshot of a peer. One of the source cluster must also be registered. */

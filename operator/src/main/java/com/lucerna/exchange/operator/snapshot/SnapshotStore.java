@@ -12,6 +12,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.NavigableMap;
@@ -246,7 +247,11 @@ final class SnapshotStore {
         for (long epoch : files.listEpochs(extension)) {
             if (!usableEpochs.contains(epoch)) {
                 LOGGER.warn("deleting the damaged or incomplete file={}{}", getBaseName(epoch), extension);
-                volume.delete(getBaseName(epoch) + extension);
+                try {
+                    volume.delete(getBaseName(epoch) + extension);
+                } catch (UncheckedIOException e) {
+                    LOGGER.warn("the file stays until the next start: {}", e.toString());
+                }
             }
         }
     }

@@ -57,7 +57,7 @@ public final class ClusterState {
             throw new IllegalStateException(
                     "entry position=" + entry.getPosition() + " does not follow state position=" + position);
         }
-        if (entry.getPosition() <= position || entry.getGeneration() != generation || !isAllowed(entry)) {
+        if (!isContinuedBy(entry)) {
             return false;
         }
         position++;
@@ -84,6 +84,11 @@ public final class ClusterState {
             }
         }
         return true;
+    }
+
+    /** Returns whether {@code entry} has the next position and would take effect. */
+    public boolean isContinuedBy(LogEntry entry) {
+        return entry.getPosition() == position + 1 && entry.getGeneration() == generation && isAllowed(entry);
     }
 
     /** Returns whether entries lie between this state and {@code entry}, so that a later snapshot is needed. */

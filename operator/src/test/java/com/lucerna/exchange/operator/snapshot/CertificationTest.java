@@ -35,7 +35,7 @@ class CertificationTest {
         assertThat(node.getStatus())
                 .usingRecursiveComparison()
                 .ignoringFields("lastSaveDurationMs", "lastSnapshotBytes")
-                .isEqualTo(new SnapshotStatus(3, 3, 3, 3, 3, 0, 300, 0, 0));
+                .isEqualTo(new SnapshotStatus(3, 3, 3, 3, 3, 0, 300, 0, 0, 3, 0, 0));
         WithdrawalProof proof =
                 cluster.registry.findWithdrawalProof(SyntheticState.ACCOUNT_ID).orElseThrow();
         assertThat(cluster.registry.claimWithdrawal(proof).paidAmount()).isEqualTo(3);

@@ -37,7 +37,7 @@ public final class OperatorServer extends Server {
     private final List<SimulatedDisk> disks;
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
-    private boolean isStarting;
+
     private long extraLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
@@ -67,7 +67,7 @@ public final class OperatorServer extends Server {
 
     @Override
     void assembleProgram(SimulatedProcess process) {
-        isStarting = true;
+
         disks.forEach(SimulatedDisk::clearReportedError);
         var metrics = new Metrics();
         Runnable wake = process::wake;
@@ -104,7 +104,6 @@ public final class OperatorServer extends Server {
         });
         process.addBlockingAgent(newLog.getWriterAgent(), () -> drawSyncNs(extraLogSyncNs));
         process.addBlockingAgent(newLog.getBackgroundAgent(), () -> drawSyncNs(extraLogSyncNs));
-        isStarting = false;
     }
 
     private long drawSyncNs(long extraSyncNs) {
@@ -137,11 +136,10 @@ public final class OperatorServer extends Server {
         engine = null;
     }
 
-    /** An error of the snapshot disk may stop an operator only while it starts. */
+    /** Only an error of the log's disk may stop an operator. */
     @Override
     boolean isFailureExpected(Throwable failure) {
-        return disks.getFirst().hasReportedError()
-                || (isStarting && disks.getLast().hasReportedError());
+        return disks.getFirst().hasReportedError();
     }
 
     /** Returns the operator's status, or null while it is down or paused. */
@@ -203,8 +201,12 @@ public final class OperatorServer extends Server {
 
     /** Replaces the log disk with its last saved image, and sometimes the snapshot disk too. */
     public Runnable rollBackDisks() {
+        return rollBackDisks(1 + scheduler.getRandom().nextInt(2));
+    }
+
+    public Runnable rollBackDisks(int diskCount) {
         Runnable restart = cutPower();
-        for (int index = scheduler.getRandom().nextInt(2); index >= 0; index--) {
+        for (int index = 0; index < diskCount; index++) {
             disks.get(index).restoreContent(diskImages.get(index));
         }
         return restart;

@@ -52,7 +52,7 @@ final class FaultSchedules {
             repair.run();
             simulation.waitUntilHealthy();
             // While one gateway is gone, all traders may happen to be waiting for it.
-            if (!fault.delaysClients()) {
+            if (!fault.delaysClients() || fault == Fault.CLIENT_RECONNECT) {
                 long limitMs = FAILOVER_FAULTS.contains(fault) ? FAILOVER_GAP_LIMIT_MS : OTHER_GAP_LIMIT_MS;
                 simulation.checkGap(Promise.P8, "fault=" + fault, limitMs);
             }

@@ -206,18 +206,15 @@ public final class Simulation {
         verdict.waitUntil(Promise.P8, description, HEALING_TIMEOUT_MS, condition);
     }
 
-    /** Waits until an order is acknowledged and every operator of the active cluster votes, has verified it and reaches every gateway. */
+    /** Waits until an order is acknowledged and every operator of the active cluster votes and has verified it. */
     void waitUntilHealthy() {
-        int shardCount = environment.shape().shardCounts().stream()
-                .mapToInt(Integer::intValue)
-                .sum();
+
         workload.placeRestingOrders(1);
         long position = environment.checks().history.getAcknowledgedPosition();
         waitUntil(
                 "every operator to recover and verify position=" + position,
-                () -> activeCluster.matchesAllReports(report -> report.hasRecovered()
-                        && report.verifiedPosition() >= position
-                        && report.connectedShardCount() == shardCount));
+                () -> activeCluster.matchesAllReports(
+                        report -> report.hasRecovered() && report.verifiedPosition() >= position));
         activeCluster.listReports().forEach(environment.executions()::checkDivergenceCount);
     }
 

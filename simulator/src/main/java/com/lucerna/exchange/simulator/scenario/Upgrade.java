@@ -79,7 +79,7 @@ final class Upgrade {
                 announcement, simulation.environment.identity().getAdministratorKey()));
     }
 
-    private long getBlueEpoch() {
+    long getBlueEpoch() {
         return blue.listReports().mapToLong(report -> report.epoch()).max().orElse(0);
     }
 

@@ -148,7 +148,21 @@ final class Upgrades {
         upgrade.announce();
         SimulatedCluster cluster = simulation.injector.pickElement(List.of(upgrade.blue, upgrade.green));
         Upgrade.Step step = simulation.injector.pickElement(List.of(Upgrade.Step.values()));
-        LostDiskSchedule.runOn(simulation, cluster, () -> upgrade.runToStep(step));
+        Scheduler scheduler = simulation.environment.scheduler();
+        LostDiskSchedule.runOn(simulation, cluster, () -> {
+            upgrade.runToStep(step);
+            // While green is cut off, blue cannot learn from it that the lost entries included COMMIT.
+            if (cluster.equals(upgrade.blue) && scheduler.getRandom().nextBoolean()) {
+                scheduler.scheduleAfterMs(
+                        scheduler.drawLogUniform(100, 4_000),
+                        simulation.injector.partitionHosts(
+                                upgrade.green.listHosts(),
+                                simulation.listServerHosts().stream()
+                                        .filter(host ->
+                                                !upgrade.green.listHosts().contains(host))
+                                        .toList()));
+            }
+        });
         upgrade.finish(upgrade.waitForOutcome());
     }
 

@@ -53,6 +53,60 @@ class KnownFailuresTest {
     }
 
     @Test
+    void operatorWipedLateInAnEpochLoadsAnEarlyCheckpoint() {
+        assertPasses(3, LONG_EPOCH_MS, simulation -> {
+            simulation.workload.placeRestingOrders(3_000);
+            OperatorServer follower = listFollowers(simulation).getFirst();
+            long position = getLeader(simulation).createReport().verifiedPosition();
+            assertThat(getLeader(simulation).createReport().snapshots().savedEpoch())
+                    .isZero();
+
+            // Its slow log disk keeps the replay from finishing first.
+            Runnable repair = follower.slowDisks(300, 0);
+            follower.wipeDisks().run();
+            simulation.waitUntil(
+                    "the state to load",
+                    () -> follower.matchesReport(report -> report.execution().position() >= position));
+            repair.run();
+            assertThat(getLeader(simulation).createReport().snapshots().certifiedEpoch())
+                    .isOne();
+            assertThat(follower.createReport().execution().requestCount()).isLessThan(3_000);
+        });
+    }
+
+    @Test
+    void startingOperatorDoesNotWaitForAnUnreachablePeer() {
+        assertPasses(3, LONG_EPOCH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable startSecond = followers.getLast().cutPower();
+            simulation.runForMs(500);
+            simulation.environment.checks().gaps.restartMeasurement();
+            followers.getFirst().kill().run();
+            simulation.runForMs(1_500);
+            simulation.checkGap(Promise.P8, "a start while a peer is down", 300);
+            startSecond.run();
+        });
+    }
+
+    @Test
+    void gatewaysReachARebootedOperatorBeforeItLeads() {
+        assertPasses(3, LONG_EPOCH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            listFollowers(simulation).forEach(follower -> {
+                follower.cutPower().run();
+                simulation.waitUntilHealthy();
+            });
+            simulation.environment.checks().gaps.restartMeasurement();
+            Runnable restart = getLeader(simulation).kill();
+            simulation.runForMs(1_500);
+            simulation.checkGap(Promise.P8, "a failover to a rebooted operator", 300);
+            restart.run();
+        });
+    }
+
+    @Test
     void newLeaderServesNoStaleRead() {
         assertPasses(5, 1_000, simulation -> {
             List<Long> orderIds = simulation.workload.placeRestingOrders(7);
