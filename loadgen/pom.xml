@@ -9,6 +9,7 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-launcher</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-checker</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-console</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-cbor</artifactId></dependency>
   </dependencies>

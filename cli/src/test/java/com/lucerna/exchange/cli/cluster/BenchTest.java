@@ -25,6 +25,7 @@ final class BenchTest {
                 "bench",
                 "../workloads/smoke.toml",
                 "--workers=2",
+                "--set=flow.web_orders_per_s=200",
                 "--election-timeout-ms=500",
                 "--report=" + reportFile,
                 "--work-dir=" + directory.resolve("runs"));
@@ -35,6 +36,7 @@ final class BenchTest {
         assertThat(report.get("skipped")).isEmpty();
         assertThat(report.get("session_count").asInt()).isEqualTo(66);
         assertThat(report.get("unanswered_count").asInt()).isZero();
+        assertThat(report.get("web_acked_per_s").asDouble()).isPositive();
         assertThat(report.get("fill_count").asInt()).isPositive();
         assertThat(report.get("whole_run").get("liquidated_accounts").asInt()).isPositive();
         assertThat(report.get("whole_run").get("orders_mass_cancelled").asInt()).isPositive();

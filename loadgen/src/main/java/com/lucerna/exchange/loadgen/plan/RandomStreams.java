@@ -20,7 +20,8 @@ public record RandomStreams(long seed) {
         CANCEL_ON_DISCONNECT,
         DEEP_QUEUE_OWNERS,
         EVENTS,
-        BACKGROUND
+        BACKGROUND,
+        WEB
     }
 
     public SplittableRandom createStream(Purpose purpose, long index) {

@@ -8,9 +8,12 @@ import java.util.stream.IntStream;
 
 /**
  * Numbers the accounts of a workload and draws their roles. Client indexes are, in order: makers, traders, offline
- * accounts (leveraged ones first), the holder of the single long position, the sweeper and the prober. Immutable.
+ * accounts (leveraged ones first), the holder of the single long position, the sweeper, the prober and
+ * the web traders. Immutable.
  */
 public final class Roles {
+    private static final double CALLS_PER_WEB_TRADER_SECOND = 50;
+
     private final Workload workload;
     private final int makerCount;
     private final int sessionCount;
@@ -85,8 +88,17 @@ public final class Roles {
         return sweeperIndex + 1;
     }
 
-    public int getAccountCount() {
+    public int getFirstWebTraderIndex() {
         return sweeperIndex + 2;
+    }
+
+    /** Returns an even number: half of them use REST, and half WebSocket. */
+    public int getWebTraderCount() {
+        return 2 * (int) Math.ceil(workload.getPeakWebRate() / CALLS_PER_WEB_TRADER_SECOND / 2);
+    }
+
+    public int getAccountCount() {
+        return getFirstWebTraderIndex() + getWebTraderCount();
     }
 
     public boolean isMaker(int clientIndex) {

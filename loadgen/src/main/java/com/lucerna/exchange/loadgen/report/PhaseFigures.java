@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -76,6 +77,18 @@ final class PhaseFigures {
         figures.put("reads_per_s", getCount(Count.READS) / durationSeconds);
         figures.put("reads_refused_share", getShare(Count.READS_REFUSED, Count.READS));
         figures.put("read_p99_ms", getPercentileMs(Timing.READ, 99));
+        if (results.workload.getPeakWebRate() > 0) {
+            figures.put("web_acked_per_s", getCount(Count.WEB_ACKNOWLEDGED) / durationSeconds);
+            figures.put("with_web_p99_ms", computeP99Ms(this::hasWebLoad));
+            figures.put("without_web_p99_ms", computeP99Ms(index -> !hasWebLoad(index)));
+            figures.put("rest_p50_ms", getPercentileMs(Timing.REST, 50));
+            figures.put("rest_p99_ms", getPercentileMs(Timing.REST, 99));
+            figures.put("rest_p999_ms", getPercentileMs(Timing.REST, 99.9));
+            figures.put("websocket_p50_ms", getPercentileMs(Timing.WEB_SOCKET, 50));
+            figures.put("websocket_p99_ms", getPercentileMs(Timing.WEB_SOCKET, 99));
+            figures.put("websocket_p999_ms", getPercentileMs(Timing.WEB_SOCKET, 99.9));
+            figures.put("web_send_lag_p99_ms", getPercentileMs(Timing.WEB_SEND_LAG, 99));
+        }
         figures.put("full_feed_events_per_s", getCount(Count.FULL_FEED_EVENTS) / durationSeconds);
         figures.put("full_feed_p99_ms", getPercentileMs(Timing.FULL_FEED, 99));
         figures.put("full_feed_gap_count", getCount(Count.FEED_GAPS));
@@ -154,14 +167,24 @@ final class PhaseFigures {
 
     /** A whole second is inside a checkpoint if an operator is writing a snapshot during any part of it. */
     private double computeCheckpointP99Ms(boolean isInside) {
-        Histogram latency = Histograms.createHistogram();
         List<Observation> snapshots = results.listObservations(Metric.SNAPSHOT);
-        listSecondIndexes()
-                .filter(index -> isInside
-                        == snapshots.stream()
-                                .anyMatch(snapshot ->
-                                        snapshot.startSeconds() < index + 1 && snapshot.endSeconds() > index))
-                .forEach(index -> latency.add(results.seconds.get(index).latency));
+        return computeP99Ms(index -> isInside
+                == snapshots.stream()
+                        .anyMatch(snapshot -> snapshot.startSeconds() < index + 1 && snapshot.endSeconds() > index));
+    }
+
+    private boolean hasWebLoad(int secondIndex) {
+        Workload workload = results.workload;
+        return workload.phases()
+                        .get(workload.findPhaseIndex(secondIndex + 0.5))
+                        .flow()
+                        .webOrdersPerSecond()
+                > 0;
+    }
+
+    private double computeP99Ms(IntPredicate secondFilter) {
+        Histogram latency = Histograms.createHistogram();
+        listSecondIndexes().filter(secondFilter).forEach(index -> latency.add(results.seconds.get(index).latency));
         return Histograms.getPercentileMs(latency, 99);
     }
 

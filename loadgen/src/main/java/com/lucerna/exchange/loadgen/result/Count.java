@@ -16,5 +16,6 @@ public enum Count {
     FULL_FEED_EVENTS,
     /** Gaps in a full feed that the gateway marked. */
     FEED_GAPS,
-    CONFLATED_UPDATES
+    CONFLATED_UPDATES,
+    WEB_ACKNOWLEDGED
 }

@@ -9,5 +9,8 @@ public enum Timing {
     /** Intervals in which a maker had a request outstanding and got no answer. */
     MAKER_GAP,
     FULL_FEED,
-    READ
+    READ,
+    REST,
+    WEB_SOCKET,
+    WEB_SEND_LAG
 }

@@ -52,32 +52,24 @@ final class BackgroundLoad {
         double sessionShare = (double) sessions.size() / plan.getRoles().getSessionCount();
         double traderShare =
                 (double) traders.size() / Math.max(1, workload.population().traderCount());
-        scheduleNext(0, flow -> flow.readsPerSecond() * sessionShare, this::sendRead);
+        scheduleNext(0, Flow::readsPerSecond, sessionShare, this::sendRead);
+        scheduleNext(
+                0, Flow::churnPerSecond, traderShare, () -> drawOnline(traders).ifPresent(this::reconnectTrader));
+        scheduleNext(0, Flow::depositsPerSecond, traderShare, this::depositFunds);
         scheduleNext(
                 0,
-                flow -> flow.churnPerSecond() * traderShare,
-                () -> drawOnline(traders).ifPresent(this::reconnectTrader));
-        scheduleNext(0, flow -> flow.depositsPerSecond() * traderShare, this::depositFunds);
-        scheduleNext(
-                0,
-                flow -> flow.withdrawalsPerSecond() * traderShare,
+                Flow::withdrawalsPerSecond,
+                traderShare,
                 () -> drawOnline(traders).ifPresent(this::withdrawFunds));
     }
 
-    private void scheduleNext(double fromSeconds, ToDoubleFunction<Flow> rateFunction, Runnable action) {
-        for (int index = workload.findPhaseIndex(fromSeconds);
-                index < workload.phases().size();
-                index++) {
-            Workload.Phase phase = workload.phases().get(index);
-            double dueSeconds = Math.max(fromSeconds, phase.startSeconds())
-                    + random.nextExponential() / rateFunction.applyAsDouble(phase.flow());
-            if (dueSeconds < phase.getEndSeconds()) {
-                thread.scheduleAt(dueSeconds, () -> {
-                    action.run();
-                    scheduleNext(dueSeconds, rateFunction, action);
-                });
-                return;
-            }
+    private void scheduleNext(double fromSeconds, ToDoubleFunction<Flow> rateFunction, double share, Runnable action) {
+        double dueSeconds = workload.drawArrivalSeconds(fromSeconds, rateFunction, share, random);
+        if (Double.isFinite(dueSeconds)) {
+            thread.scheduleAt(dueSeconds, () -> {
+                action.run();
+                scheduleNext(dueSeconds, rateFunction, share, action);
+            });
         }
     }
 

@@ -9,6 +9,7 @@ import com.lucerna.exchange.loadgen.result.LoadRecorder;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.loadgen.session.Futures;
 import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.web.WebLoad;
 import com.lucerna.exchange.loadgen.worker.Progress.Stage;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class Worker {
     private final AtomicLong preloadedCount = new AtomicLong();
     private final RegistryTransfers transfers;
     private final Observers observers;
+    private final WebLoad webLoad;
     private volatile Stage stage = Stage.WAITING_FOR_SETUP;
 
     /** Starts the threads, which connect nothing yet. */
@@ -54,6 +56,7 @@ public final class Worker {
         }
         threads.add(new ClientThread("observers", context, /* isSpinning= */ false));
         observers = new Observers(threads.getLast(), services, workerIndex);
+        webLoad = new WebLoad(context, workerIndex);
     }
 
     /** Thread-safe. */
@@ -81,6 +84,7 @@ public final class Worker {
             auditState();
         } finally {
             transfers.close();
+            webLoad.close();
             threads.forEach(ClientThread::close);
         }
         var total = new LoadRecorder(context.getWorkload());
@@ -88,6 +92,7 @@ public final class Worker {
             total.addRecorder(thread.getRecorder());
             thread.getHistory().addEvidence(context.evidence());
         }
+        webLoad.exportResults(total);
         return total;
     }
 
@@ -105,12 +110,14 @@ public final class Worker {
         waitUntil(-LEAD_SECONDS);
         CompletableFuture<Boolean> observersStarted = threads.getLast().submitTask(observers::startObserving);
         runOnGroups(LoadGroup::startLoad);
+        CompletableFuture<Boolean> webLoadEnded = webLoad.startLoad();
         transfers.startClaiming();
         waitFor(observersStarted, STALL_TIMEOUT_SECONDS);
         stage = Stage.RUNNING;
         waitUntil(context.getWorkload().getDurationSeconds());
         stage = Stage.DRAINING;
         runOnGroups(group -> group.drainRequests(DRAIN_TIMEOUT_SECONDS));
+        waitFor(webLoadEnded, Double.POSITIVE_INFINITY);
     }
 
     private void auditState() {

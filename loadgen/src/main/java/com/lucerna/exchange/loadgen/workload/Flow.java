@@ -28,7 +28,8 @@ public record Flow(
         double readsPerSecond,
         double churnPerSecond,
         double depositsPerSecond,
-        double withdrawalsPerSecond) {
+        double withdrawalsPerSecond,
+        double webOrdersPerSecond) {
     static final List<String> KEYS = List.of(
             "mix",
             "types",
@@ -50,7 +51,8 @@ public record Flow(
             "reads_per_s",
             "churn_per_s",
             "deposits_per_s",
-            "withdrawals_per_s");
+            "withdrawals_per_s",
+            "web_orders_per_s");
 
     /** The keys of {@code mix}. */
     public enum Action {
@@ -112,7 +114,8 @@ public record Flow(
                 table.readOptionalRate("reads_per_s"),
                 table.readOptionalRate("churn_per_s"),
                 table.readOptionalRate("deposits_per_s"),
-                table.readOptionalRate("withdrawals_per_s"));
+                table.readOptionalRate("withdrawals_per_s"),
+                table.readOptionalRate("web_orders_per_s"));
     }
 
     private static Burst parseBurst(TableReader table) {

@@ -2,6 +2,8 @@ package com.lucerna.exchange.loadgen.workload;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,27 @@ public record Workload(
 
     public double getDurationSeconds() {
         return phases.getLast().getEndSeconds();
+    }
+
+    public double getPeakWebRate() {
+        return phases.stream()
+                .mapToDouble(phase -> phase.flow().webOrdersPerSecond())
+                .max()
+                .orElse(0);
+    }
+
+    /** Draws the next arrival of a Poisson process with a {@code share} of each phase's rate, or infinity at the end. */
+    public double drawArrivalSeconds(
+            double fromSeconds, ToDoubleFunction<Flow> rateFunction, double share, RandomGenerator random) {
+        for (int index = findPhaseIndex(fromSeconds); index < phases.size(); index++) {
+            Phase phase = phases.get(index);
+            double dueSeconds = Math.max(fromSeconds, phase.startSeconds())
+                    + random.nextExponential() / (share * rateFunction.applyAsDouble(phase.flow()));
+            if (dueSeconds < phase.getEndSeconds()) {
+                return dueSeconds;
+            }
+        }
+        return Double.POSITIVE_INFINITY;
     }
 
     public double getPeakRate() {
