@@ -5,6 +5,7 @@
   <artifactId>lucerna-settlement</artifactId>
   <description>The API of the settlement registry and its HTTP client</description>
   <dependencies>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-protocol</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-config</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-checkpoint</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>

@@ -32,12 +32,18 @@ public final class AsyncSession {
                 ResultCode code = Messages.wrapDecoder(new QueryErrorDecoder(), buffer, offset)
                         .code();
                 future.completeExceptionally(new ExchangeException.QueryRejected(code));
-            } else {
+                return;
+            }
+            try {
                 future.complete(decoder.decodeReply(buffer, offset));
+            } catch (RuntimeException | Error failure) {
+                future.completeExceptionally(failure);
+                throw failure;
             }
         }
     }
 
+    private final SessionGroup group;
     private final ExchangeSession session;
     private final SessionListener observer;
     private final CompletableFuture<Integer> firstLogin = new CompletableFuture<>();
@@ -48,6 +54,7 @@ public final class AsyncSession {
 
     /** Creates the session and connects it. {@code observer} gets its connection and stream events. */
     public AsyncSession(SessionGroup group, SessionOptions options, SessionListener observer) {
+        this.group = group;
         this.observer = observer;
         this.session = group.createSession(options, new Dispatcher());
         session.connect();
@@ -133,9 +140,13 @@ public final class AsyncSession {
         return read(Queries.encodeExchangeQuery(), ExchangeStatistics::decode);
     }
 
-    /** Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. */
+    /**
+     * Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. An
+     * unknown market is reported to the listener as a rejected subscription.
+     */
     public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
-        var book = new BookSynchronizer(this, marketId, onUpdate);
+        var book = new BookSynchronizer(
+                this, group, marketId, onUpdate, () -> observer.onSubscription(FeedKind.MARKET, marketId, false));
         books.put(marketId, book);
         book.restartSnapshot();
     }
@@ -174,9 +185,10 @@ public final class AsyncSession {
 
         @Override
         public void onResult(ResultDecoder result) {
-            CompletableFuture<CommandResult> future = pendingCommands.remove(result.sequence());
+            CommandResult decoded = CommandResult.decode(result);
+            CompletableFuture<CommandResult> future = pendingCommands.remove(decoded.sequence());
             if (future != null) {
-                future.complete(CommandResult.decode(result));
+                future.complete(decoded);
             }
         }
 

@@ -14,6 +14,7 @@ import org.agrona.DirectBuffer;
  */
 final class BookSynchronizer {
     private static final int MAX_HELD_BYTES = 256 << 20;
+    private static final int RETRY_DELAY_MS = 50;
 
     /** One attempt at a snapshot. Replies to an abandoned attempt are ignored. */
     private static final class Attempt {
@@ -29,11 +30,20 @@ final class BookSynchronizer {
     }
 
     private final AsyncSession session;
+    private final SessionGroup group;
+    private final Runnable onRejection;
     private final int marketId;
     private final Consumer<OrderBookReplica> onUpdate;
     private Attempt attempt;
 
-    BookSynchronizer(AsyncSession session, int marketId, Consumer<OrderBookReplica> onUpdate) {
+    BookSynchronizer(
+            AsyncSession session,
+            SessionGroup group,
+            int marketId,
+            Consumer<OrderBookReplica> onUpdate,
+            Runnable onRejection) {
+        this.group = group;
+        this.onRejection = onRejection;
         this.session = session;
         this.marketId = marketId;
         this.onUpdate = onUpdate;
@@ -55,12 +65,21 @@ final class BookSynchronizer {
                     return readingAttempt;
                 })
                 .whenComplete((_, failure) -> {
-                    if (failure instanceof ExchangeException.Refused
-                            && readingAttempt == attempt
-                            && !session.getSession().isClosed()) {
-                        readPage(readingAttempt, cursor);
+                    if (failure instanceof ExchangeException.Refused) {
+                        retryPage(readingAttempt, cursor);
+                    } else if (failure instanceof ExchangeException.QueryRejected) {
+                        onRejection.run();
                     }
                 });
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void retryPage(Attempt readingAttempt, byte[] cursor) {
+        group.scheduleTask(RETRY_DELAY_MS, () -> {
+            if (readingAttempt == attempt && !session.getSession().isClosed()) {
+                readPage(readingAttempt, cursor);
+            }
+        });
     }
 
     private void handlePage(BookReplyDecoder page, byte[] cursor) {
@@ -69,7 +88,7 @@ final class BookSynchronizer {
             session.getSession().subscribe(FeedKind.MARKET, marketId, page.sequence() + 1);
         } else if (page.sequence() < attempt.firstPageSequence) {
             // A lagging operator answered: the events that would correct this page precede the subscription.
-            readPage(attempt, cursor);
+            retryPage(attempt, cursor);
             return;
         }
         attempt.lastPageSequence = Math.max(attempt.lastPageSequence, page.sequence());

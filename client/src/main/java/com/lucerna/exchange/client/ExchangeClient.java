@@ -33,7 +33,7 @@ public final class ExchangeClient implements AutoCloseable {
     /** As {@link #connect(SessionOptions, Path)}, with a listener for connection and stream events. */
     public static ExchangeClient connect(
             SessionOptions options, Path authorityFile, SessionListener listener, Duration loginTimeout) {
-        var thread = new SessionThread(authorityFile);
+        var thread = new SessionThread("client", authorityFile);
         var client = new ExchangeClient(
                 thread,
                 awaitResult(thread.submitTask(

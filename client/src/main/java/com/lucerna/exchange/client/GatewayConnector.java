@@ -1,5 +1,7 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageLengths;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
@@ -195,6 +197,13 @@ final class GatewayConnector implements LinkListener {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+        try {
+            MessageLengths.checkFrame(buffer, offset, length);
+        } catch (MalformedFrameException exception) {
+            link.close();
+            onClose(link, "malformed frame: " + exception.getMessage());
+            return;
+        }
         if (link == established) {
             session.handleFrame(buffer, offset, length);
         } else if (link == candidate) {

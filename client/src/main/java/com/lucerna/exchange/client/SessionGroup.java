@@ -3,8 +3,11 @@ package com.lucerna.exchange.client;
 import com.lucerna.exchange.transport.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.EpochClock;
@@ -22,9 +25,13 @@ public final class SessionGroup implements Agent {
     private final NanoClock nanoClock;
     private final List<ExchangeSession> sessions = new ArrayList<>();
     private final ArrayDeque<ExchangeSession> unflushedSessions = new ArrayDeque<>();
+    private final PriorityQueue<DelayedTask> delayedTasks =
+            new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
     private long nowNs;
     private long lastTimerNs;
     private int timerIndex;
+
+    private record DelayedTask(long dueMs, Runnable action) {}
 
     public SessionGroup(Network network, NanoClock nanoClock, EpochClock epochClock, RandomGenerator random) {
         this.network = network;
@@ -47,6 +54,9 @@ public final class SessionGroup implements Agent {
         nowNs = nanoClock.nanoTime();
         int workCount = flush() + network.poll();
         runTimers();
+        while (!delayedTasks.isEmpty() && delayedTasks.element().dueMs() <= getNowMs()) {
+            delayedTasks.remove().action().run();
+        }
         return workCount + flush();
     }
 
@@ -72,6 +82,24 @@ public final class SessionGroup implements Agent {
                 sessions.removeLast();
             } else {
                 session.runTimers();
+            }
+        }
+    }
+
+    /** Runs {@code action} on the group's thread after {@code delayMs}, which must be positive. */
+    public void scheduleTask(long delayMs, Runnable action) {
+        delayedTasks.add(new DelayedTask(getNowMs() + delayMs, action));
+    }
+
+    /** Ends every open session without a logout, and gives each pending request an outcome. */
+    void failSessions(String reason, Consumer<Throwable> errorHandler) {
+        for (ExchangeSession session : List.copyOf(sessions)) {
+            try {
+                if (!session.isClosed()) {
+                    session.handleFailure(reason);
+                }
+            } catch (RuntimeException | Error listenerFailure) {
+                errorHandler.accept(listenerFailure);
             }
         }
     }

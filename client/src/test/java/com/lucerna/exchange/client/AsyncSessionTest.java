@@ -19,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
@@ -229,6 +230,38 @@ final class AsyncSessionTest {
             }
         }
         assertThat(session.getSession().getResentCount()).isGreaterThan(500);
+    }
+
+    @Test
+    void waitsBeforeRepeatingARefusedPage() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.watchBook(3, _ -> {});
+        advanceTime(1);
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
+
+        link.deliver(new ReadRefusedEncoder(), refused -> refused.readId(1).reason(RefusalReason.RATE_LIMITED));
+
+        advanceTime(40);
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).isEmpty();
+        advanceTime(20);
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    @Test
+    void resendsOnAnotherConnectionAfterATruncatedFrame() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        var result = submitCancels(1).getFirst();
+        var writer = new MessageWriter();
+        int length =
+                MessageWriter.getMessageLength(writer.begin(new ResultEncoder()).sequence(1));
+
+        first.deliverBytes(writer.getBuffer(), length - 1);
+
+        ScriptedLink second = answerLogin(LoginStatus.ACCEPTED, 1);
+        assertThat(first.isOpen()).isFalse();
+        assertThat(session.getLastDisconnectReason()).startsWith("malformed frame");
+        assertThat(result).isNotDone();
+        assertThat(takeRequests(second)).containsExactly("1 confirmed=0 [1]");
     }
 
     private void advanceTime(long durationMs) {

@@ -37,10 +37,13 @@ final class ScriptedNetwork implements Network {
         <T extends MessageEncoderFlyweight> void deliver(T encoder, Consumer<T> fieldSetter) {
             var writer = new MessageWriter();
             fieldSetter.accept(writer.begin(encoder));
-            int length = MessageWriter.getMessageLength(encoder);
+            deliverBytes(writer.getBuffer(), MessageWriter.getMessageLength(encoder));
+        }
+
+        void deliverBytes(DirectBuffer frame, int length) {
             events.add(() -> {
                 if (isOpen) {
-                    listener.onFrame(this, writer.getBuffer(), 0, length);
+                    listener.onFrame(this, frame, 0, length);
                 }
             });
         }

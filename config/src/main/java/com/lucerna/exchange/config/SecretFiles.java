@@ -2,8 +2,10 @@ package com.lucerna.exchange.config;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
@@ -27,6 +29,34 @@ public final class SecretFiles {
 
     public static void writeSecret(Path file, byte[] secret) {
         createPrivateFile(file, PREFIX + HexFormat.of().formatHex(secret) + "\n");
+    }
+
+    /** Creates or replaces {@code file} atomically and durably. */
+    static void replaceSecret(Path file, byte[] secret) {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
+        try {
+            Files.deleteIfExists(temporaryFile);
+            writeSecret(temporaryFile, secret);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            syncParentDirectory(file);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot replace " + file, exception);
+        }
+    }
+
+    static void deleteSecret(Path file) {
+        try {
+            Files.deleteIfExists(file);
+            syncParentDirectory(file);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot delete " + file, exception);
+        }
+    }
+
+    private static void syncParentDirectory(Path file) throws IOException {
+        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+            directory.force(true);
+        }
     }
 
     public static byte[] readSecret(Path file) {

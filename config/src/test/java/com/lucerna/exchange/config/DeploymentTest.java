@@ -50,6 +50,25 @@ final class DeploymentTest {
     }
 
     @Test
+    void repeatsAnInterruptedRotationWithoutLosingASecret() {
+        byte[] original = new byte[32];
+        for (String nodeName : List.of(Deployment.ADMINISTRATOR_NAME, "gateway-0", "gateway-1")) {
+            SecretFiles.writeSecret(deployment.getMasterSecretFile(nodeName), original);
+        }
+        assertThat(MasterSecrets.startRotation(deployment)).isTrue();
+        byte[] rotated = MasterSecrets.readSecrets(deployment, "gateway-0").getFirst();
+        SecretFiles.replaceSecret(deployment.getMasterSecretFile("gateway-1"), original);
+
+        assertThat(MasterSecrets.startRotation(deployment)).isFalse();
+
+        assertThat(rotated).isNotEqualTo(original);
+        assertThat(MasterSecrets.readSecrets(deployment, "gateway-1")).containsExactly(rotated, original);
+        assertThat(MasterSecrets.finishRotation(deployment)).isTrue();
+        assertThat(MasterSecrets.readSecrets(deployment, "gateway-1")).containsExactly(rotated);
+        assertThat(MasterSecrets.finishRotation(deployment)).isFalse();
+    }
+
+    @Test
     void loadsFileSavedOnWindows() throws IOException {
         Path file = directory.resolve("lucerna.toml");
         Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));

@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The book and the latest trades of the market that the console shows. It is connected only while someone looks. */
 final class MarketView implements AutoCloseable {
-    private static final int SLOT = 240;
+
     private static final int ROW_COUNT = 10;
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
     private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -108,9 +108,8 @@ final class MarketView implements AutoCloseable {
             recorder = new TradeRecorder();
             var options = SessionOptions.createDefault(
                     DeploymentClients.listGateways(deployment, 0),
-                    DeploymentClients.deriveApiKey(deployment, Limits.ADMIN_KEY_ID));
-            client = ExchangeClient.connect(
-                    options.withSlot(SLOT), deployment.getAuthorityCertificateFile(), recorder, LOGIN_TIMEOUT);
+                    DeploymentClients.deriveApiKey(deployment, Limits.OBSERVER_KEY_ID));
+            client = ExchangeClient.connect(options, deployment.getAuthorityCertificateFile(), recorder, LOGIN_TIMEOUT);
             client.subscribe(FeedKind.MARKET, marketId);
         }
         return client;

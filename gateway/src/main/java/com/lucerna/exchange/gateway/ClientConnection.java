@@ -3,8 +3,9 @@ package com.lucerna.exchange.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.gateway.feed.FeedSink;
-import com.lucerna.exchange.gateway.feed.Subscription;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
 import org.agrona.DirectBuffer;
@@ -18,6 +19,8 @@ final class ClientConnection implements FeedSink {
         AWAITING_LOGIN,
         LOGGING_IN,
         ACTIVE,
+        /** Logged in with the observer key: it has no session in the cluster, and may only read and subscribe. */
+        OBSERVING,
         /** The client has logged out, and still awaits results. */
         LOGGING_OUT,
         CLOSED
@@ -77,7 +80,7 @@ final class ClientConnection implements FeedSink {
 
     // SubscriptionService
     @Nullable
-    Int2ObjectHashMap<Subscription> subscriptions;
+    Int2ObjectHashMap<SubscriptionService.Entry> subscriptions;
 
     ClientConnection(Link link, ClientOutput output, long nowNs) {
         this.link = link;
@@ -89,6 +92,16 @@ final class ClientConnection implements FeedSink {
 
     boolean isLoggedIn() {
         return state == State.ACTIVE || state == State.LOGGING_OUT;
+    }
+
+    /** Returns whether the client may send this frame in its present state. */
+    boolean isFrameExpected(int templateId) {
+        return switch (state) {
+            case AWAITING_LOGIN -> templateId == LoginDecoder.TEMPLATE_ID;
+            case ACTIVE -> templateId != LoginDecoder.TEMPLATE_ID;
+            case OBSERVING -> templateId != LoginDecoder.TEMPLATE_ID && templateId != RequestsDecoder.TEMPLATE_ID;
+            default -> false;
+        };
     }
 
     boolean hasUnansweredRequests() {

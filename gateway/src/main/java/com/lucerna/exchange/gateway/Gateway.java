@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -21,9 +22,11 @@ import org.agrona.concurrent.NanoClock;
  * runs the same shards as a server.
  */
 public final class Gateway {
+    private static final int OBSERVER_REQUESTS_PER_SECOND = 10_000;
+
     private final int gatewayIndex;
     private final InetSocketAddress clientAddress;
-    private final byte[] masterSecret;
+    private final List<byte[]> masterSecrets;
     private final GatewaySettings settings;
     private final ClusterDirectory directory;
     private final WatermarkStore watermarkStore;
@@ -35,19 +38,19 @@ public final class Gateway {
      * Creates a gateway without shards.
      *
      * @param clientAddress where every shard listens
-     * @param masterSecret the secret that API keys derive from
+     * @param masterSecrets the secret that API keys derive from, and during a rotation the previous one
      */
     public Gateway(
             int gatewayIndex,
             InetSocketAddress clientAddress,
-            byte[] masterSecret,
+            List<byte[]> masterSecrets,
             GatewaySettings settings,
             ClusterDirectory directory,
             WatermarkStore watermarkStore,
             Metrics metrics) {
         this.gatewayIndex = gatewayIndex;
         this.clientAddress = clientAddress;
-        this.masterSecret = masterSecret.clone();
+        this.masterSecrets = List.copyOf(masterSecrets);
         this.settings = settings;
         this.directory = directory;
         this.watermarkStore = watermarkStore;
@@ -97,18 +100,28 @@ public final class Gateway {
         return metrics;
     }
 
-    ApiKey deriveKey(int keyId) {
-        return ApiKey.derive(masterSecret, keyId);
+    Stream<ApiKey> deriveKeys(int keyId) {
+        return masterSecrets.stream().map(secret -> ApiKey.derive(secret, keyId));
     }
 
     /** Returns the account's budget, which all its sessions on this gateway share and a reconnect does not refill. */
     AccountBudget getBudget(int accountId, int requestsPerSecond, long nowNs) {
         AccountBudget budget = budgetsByAccountId.computeIfAbsent(accountId, _ -> AccountBudget.createFull(nowNs));
         long rate = requestsPerSecond > 0 ? requestsPerSecond : settings.defaultRequestsPerSecond();
+        budget.depthLevels().setLimit(Math.max(rate, settings.defaultRequestsPerSecond()));
         budget.orders().setRate(rate);
         budget.cancels().setRate(rate * settings.cancelBudgetFactor());
         budget.reads().setRate(Math.max(rate, settings.defaultRequestsPerSecond()));
         budget.resumes().setRate(Math.max(rate * (1 + settings.cancelBudgetFactor()), Limits.SESSION_WINDOW_SIZE));
+        return budget;
+    }
+
+    /** Returns a budget that no account and no other connection shares. */
+    static AccountBudget createObserverBudget(long nowNs) {
+        AccountBudget budget = AccountBudget.createFull(nowNs);
+        budget.reads().setRate(OBSERVER_REQUESTS_PER_SECOND);
+        budget.resumes().setRate(OBSERVER_REQUESTS_PER_SECOND);
+        budget.depthLevels().setLimit(OBSERVER_REQUESTS_PER_SECOND);
         return budget;
     }
 }

@@ -220,8 +220,8 @@ public final class GatewayShard implements Agent {
         if (client.isLoggedIn()) {
             outcomes.abandonRequests(client);
             sessions.logDisconnect(client, client.state == ClientConnection.State.LOGGING_OUT);
-            SubscriptionService.cancelAll(client);
         }
+        SubscriptionService.cancelAll(client);
         client.state = ClientConnection.State.CLOSED;
         client.link.close();
     }
@@ -238,11 +238,7 @@ public final class GatewayShard implements Agent {
             var client = new ClientConnection(link, output, clock.nanoTime());
             link.setAttachment(client);
             clients.add(client);
-            if (clients.getConnectionCount() > settings.maxConnections()) {
-                closeConnection(client, CloseReason.SESSION_LOST, "max_connections=" + settings.maxConnections());
-            } else {
-                sessions.sendHello(client);
-            }
+            sessions.sendHello(client);
         }
 
         @Override
@@ -275,10 +271,7 @@ public final class GatewayShard implements Agent {
             if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
                 return;
             }
-            if (client.state
-                    != (templateId == LoginDecoder.TEMPLATE_ID
-                            ? ClientConnection.State.AWAITING_LOGIN
-                            : ClientConnection.State.ACTIVE)) {
+            if (!client.isFrameExpected(templateId)) {
                 throw new ProtocolException("templateId=" + templateId + " is not valid in state=" + client.state);
             }
             switch (templateId) {
@@ -291,8 +284,12 @@ public final class GatewayShard implements Agent {
                 case UnsubscribeDecoder.TEMPLATE_ID ->
                     SubscriptionService.onUnsubscribe(client, wrapDecoder(unsubscribeDecoder, buffer, offset));
                 case LogoutDecoder.TEMPLATE_ID -> {
-                    client.state = ClientConnection.State.LOGGING_OUT;
-                    outcomes.finishLogoutIfAnswered(client);
+                    if (client.isLoggedIn()) {
+                        client.state = ClientConnection.State.LOGGING_OUT;
+                        outcomes.finishLogoutIfAnswered(client);
+                    } else {
+                        closeConnection(client, CloseReason.LOGGED_OUT, "");
+                    }
                 }
                 default -> throw new IllegalStateException("templateId=" + templateId + " has no handler");
             }

@@ -74,6 +74,13 @@ final class SessionService {
             rejectLogin(client, LoginStatus.BAD_PROOF, 0);
             return;
         }
+        client.link.markAuthenticated();
+        if (login.keyId() == Limits.OBSERVER_KEY_ID && !parts.clients().isDraining()) {
+            client.state = ClientConnection.State.OBSERVING;
+            client.budget = Gateway.createObserverBudget(parts.getTimeNs());
+            sendAcceptance(client, login.connectionNumber());
+            return;
+        }
         InputQueue queue = parts.queue();
         if (parts.admission().isMajorityLost()
                 || parts.clients().isDraining()
@@ -122,10 +129,11 @@ final class SessionService {
     private boolean isProofValid(ClientConnection client, LoginDecoder login) {
         byte[] proof = new byte[LoginDecoder.proofLength()];
         login.getProof(proof, 0, proof.length);
-        byte[] expectedProof = gateway.deriveKey(login.keyId())
-                .computeLoginProof(
-                        requireNonNull(client.challenge), login.buffer(), login.offset() - Messages.HEADER_BYTES);
-        return MessageDigest.isEqual(proof, expectedProof);
+        byte[] challenge = requireNonNull(client.challenge);
+        int messageOffset = login.offset() - Messages.HEADER_BYTES;
+        return gateway.deriveKeys(login.keyId())
+                .anyMatch(key ->
+                        MessageDigest.isEqual(proof, key.computeLoginProof(challenge, login.buffer(), messageOffset)));
     }
 
     void rejectLogin(ClientConnection client, LoginStatus status, long connectionNumber) {
@@ -195,14 +203,18 @@ final class SessionService {
         client.loginSequence = login.lastSequence();
         client.lastForwardedSequence = login.lastSequence();
         parts.clients().addSession(client);
+        sendAcceptance(client, login.connectionNumber());
+    }
+
+    private void sendAcceptance(ClientConnection client, long connectionNumber) {
         parts.metrics().logins.increment();
         parts.output()
                 .begin(replyEncoder)
                 .status(LoginStatus.ACCEPTED)
-                .accountId(login.accountId())
+                .accountId(client.accountId)
                 .windowSize(Limits.SESSION_WINDOW_SIZE)
-                .connectionNumber(login.connectionNumber())
-                .lastSequence(login.lastSequence())
+                .connectionNumber(connectionNumber)
+                .lastSequence(client.loginSequence)
                 .timeMs(parts.cluster().getLogTimeMs());
         ScopesEncoder scopes = replyEncoder.scopes();
         scopes.buffer().putByte(scopes.offset(), client.scopes);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway;
 
+import com.lucerna.exchange.gateway.feed.DepthTier;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.gateway.feed.Subscription;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
@@ -14,13 +15,16 @@ import org.agrona.concurrent.NanoClock;
 /** Authorizes the subscriptions of clients, and keeps those of each connection. */
 final class SubscriptionService {
     private static final int MAX_SUBSCRIPTIONS_PER_CONNECTION = 1_024;
-    private static final int MAX_DEPTH_LEVELS = 1_000;
+
     private static final int MAX_DEPTH_INTERVAL_MS = 60_000;
     private static final int TOKENS_PER_SUBSCRIBE = 8;
 
     private final Feeds feeds;
     private final Feeds publicFeeds;
     private final NanoClock clock;
+
+    /** A subscription, and what it holds of its account's {@link DepthBudget}. */
+    record Entry(Subscription subscription, int levelsPerSecond) {}
 
     SubscriptionService(Feeds feeds, Feeds publicFeeds, NanoClock clock) {
         this.publicFeeds = publicFeeds;
@@ -36,7 +40,10 @@ final class SubscriptionService {
             client.subscriptions = new Int2ObjectHashMap<>();
         }
         client.chargeResumeBudget(TOKENS_PER_SUBSCRIBE, clock.nanoTime());
-        if (client.subscriptions.size() >= MAX_SUBSCRIPTIONS_PER_CONNECTION || !isPermitted(client, feed, request)) {
+        int levelsPerSecond = feed == FeedKind.DEPTH ? computeLevelsPerSecond(request) : 0;
+        if (client.subscriptions.size() >= MAX_SUBSCRIPTIONS_PER_CONNECTION
+                || !isPermitted(client, feed, request)
+                || (levelsPerSecond > 0 && !client.getBudget().depthLevels().tryAcquire(levelsPerSecond))) {
             client.sendSubscriptionReply(feed, marketId, SubscriptionStatus.REJECTED, 0);
             return;
         }
@@ -47,7 +54,12 @@ final class SubscriptionService {
             case FILLS -> feeds.subscribeToFills(client, fromSequence);
             default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
-        client.subscriptions.put(getKey(feed, marketId), subscription);
+        client.subscriptions.put(getKey(feed, marketId), new Entry(subscription, levelsPerSecond));
+    }
+
+    private static int computeLevelsPerSecond(SubscribeDecoder request) {
+        return Math.ceilDiv(
+                request.levelCount() * 1_000, DepthTier.limitIntervalMs(request.levelCount(), request.intervalMs()));
     }
 
     private static boolean isPermitted(ClientConnection client, FeedKind feed, SubscribeDecoder request) {
@@ -55,11 +67,12 @@ final class SubscriptionService {
                 && switch (feed) {
                     case MARKET -> request.marketId() > 0;
                     case ACCOUNT -> ScopesDecoder.read(client.scopes);
-                    case FILLS -> ScopesDecoder.admin(client.scopes);
+                    case FILLS ->
+                        ScopesDecoder.admin(client.scopes) || client.state == ClientConnection.State.OBSERVING;
                     default ->
                         request.marketId() > 0
                                 && request.levelCount() >= 1
-                                && request.levelCount() <= MAX_DEPTH_LEVELS
+                                && request.levelCount() <= DepthTier.MAX_LEVEL_COUNT
                                 && request.intervalMs() >= 0
                                 && request.intervalMs() <= MAX_DEPTH_INTERVAL_MS;
                 };
@@ -72,17 +85,21 @@ final class SubscriptionService {
 
     static void cancelAll(ClientConnection client) {
         if (client.subscriptions != null) {
-            client.subscriptions.values().forEach(Subscription::cancel);
+            client.subscriptions.values().forEach(entry -> cancelEntry(client, entry));
             client.subscriptions = null;
         }
     }
 
     private static void cancelSubscription(ClientConnection client, FeedKind feed, int marketId) {
-        Subscription subscription =
-                client.subscriptions == null ? null : client.subscriptions.remove(getKey(feed, marketId));
-        if (subscription != null) {
-            subscription.cancel();
+        Entry entry = client.subscriptions == null ? null : client.subscriptions.remove(getKey(feed, marketId));
+        if (entry != null) {
+            cancelEntry(client, entry);
         }
+    }
+
+    private static void cancelEntry(ClientConnection client, Entry entry) {
+        entry.subscription().cancel();
+        client.getBudget().depthLevels().release(entry.levelsPerSecond());
     }
 
     private static FeedKind decodeFeed(short value) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -169,6 +170,58 @@ class FeedTest {
                         .mapToInt(operator -> operator.feedPort.depthQueryCount)
                         .sum())
                 .isBetween(59, 63);
+    }
+
+    @Test
+    void queriesDeepBooksLessOftenWithoutSlowingShallowOnes() {
+        TestClient shallow = fixture.logIn(1, 0);
+        TestClient deep = fixture.logIn(2, 0);
+        shallow.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 0);
+        deep.subscribeToDepth(TestFeedPort.MARKET_ID, 1_000, 0);
+
+        for (int sequence = 1; sequence <= 200; sequence++) {
+            fixture.publishThrough(sequence);
+            fixture.advance(10);
+        }
+
+        assertThat(shallow.takeReceived()).hasSizeGreaterThan(80);
+        assertThat(deep.takeReceived()).hasSizeBetween(4, 6);
+        assertThat(fixture.getFeedOperator().feedPort.queriedLevelCount).isLessThan(6_000);
+    }
+
+    @Test
+    void limitsTheDepthOfAllSessionsOfAnAccount() {
+        fixture.requestsPerSecond = 1_000;
+        fixture.isFeedLinkServed = () -> false;
+        TestClient first = fixture.logIn(1, 0);
+        TestClient second = fixture.logIn(2, 0);
+        for (int marketId = 1; marketId <= 125; marketId++) {
+            first.subscribeToDepth(marketId, 1_000, 0);
+        }
+        fixture.advance(20);
+        assertThat(first.takeReceived()).hasSize(125).containsOnly("DEPTH ACTIVE 0");
+
+        second.subscribeToDepth(1, 1, 1_000);
+        first.link.close();
+        fixture.runUntilIdle();
+        second.subscribeToDepth(1, 1, 1_000);
+
+        fixture.advance(20);
+        assertThat(second.takeReceived()).containsExactly("DEPTH REJECTED 0", "DEPTH ACTIVE 0");
+    }
+
+    @Test
+    void closesTheFeedLinkOnADepthReplyThatExceedsItsFrame() {
+        TestClient client = fixture.logIn(1, 0);
+        fixture.getFeedOperator().feedPort.replyMutator = reply -> Arrays.copyOf(reply, reply.length - 1);
+        client.subscribeToDepth(TestFeedPort.MARKET_ID, 2, 100);
+        fixture.advance(50);
+        assertThat(client.takeReceived()).containsExactly("DEPTH ACTIVE 0");
+
+        fixture.operators.forEach(operator -> operator.feedPort.replyMutator = reply -> reply);
+        fixture.advance(1_500);
+
+        assertThat(client.takeReceived()).containsExactly("depth 0 bids 99 98 asks 101 102");
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 /** One shard on a simulated clock, between test clients and two generations of three test operators. */
 final class ShardFixture {
     static final byte[] MASTER_SECRET = new byte[32];
+    static final byte[] PREVIOUS_MASTER_SECRET = {1};
     static final ApiKey KEY = ApiKey.derive(MASTER_SECRET, 5);
 
     private static final int STATUS_INTERVAL_MS = 50;
@@ -69,7 +70,13 @@ final class ShardFixture {
         };
         var address = InetSocketAddress.createUnresolved("gateway", 1);
         var gateway = new Gateway(
-                gatewayIndex, address, MASTER_SECRET, GatewaySettings.SMALL, () -> clusters, store, new Metrics());
+                gatewayIndex,
+                address,
+                List.of(MASTER_SECRET, PREVIOUS_MASTER_SECRET),
+                GatewaySettings.SMALL,
+                () -> clusters,
+                store,
+                new Metrics());
         gateway.setRelays(relays);
         relays.forEach(relay -> network.addServer(relay.address(), link -> {
             link.peer = relay.identity();

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -35,7 +36,9 @@ final class TestFeedPort {
     long lastSequence;
     long oldestSequence = 1;
     int depthQueryCount;
+    int queriedLevelCount;
     int replayCount;
+    UnaryOperator<byte[]> replyMutator = reply -> reply;
 
     /** The next sequence number that each link's subscription needs, or 0 without one. */
     private final Map<MemoryLink, Long> nextSequences = new LinkedHashMap<>();
@@ -109,6 +112,7 @@ final class TestFeedPort {
         depthQueryCount++;
         var query = wrapDecoder(
                 new DepthQueryDecoder(), linkQuery.buffer(), linkQuery.limit() + LinkQueryDecoder.queryHeaderLength());
+        queriedLevelCount += query.levelCount();
         byte[] reply = query.marketId() != MARKET_ID
                 ? encode(new QueryErrorEncoder(), error -> error.code(ResultCode.UNKNOWN_MARKET))
                 : encode(new DepthReplyEncoder(), depth -> {
@@ -119,7 +123,7 @@ final class TestFeedPort {
                     IntStream.range(0, query.levelCount())
                             .forEach(level -> asks.next().priceTicks(101 + level));
                 });
-        link.deliver(TestOperator.encodeReply(linkQuery.readId(), lastSequence, reply));
+        link.deliver(TestOperator.encodeReply(linkQuery.readId(), lastSequence, replyMutator.apply(reply)));
     }
 
     private void sendEvents(MemoryLink link) {

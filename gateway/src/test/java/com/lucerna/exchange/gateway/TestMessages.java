@@ -50,6 +50,8 @@ final class TestMessages {
         var writer = new MessageWriter();
         fieldSetter.accept(writer.begin(encoder));
         byte[] message = new byte[MessageWriter.getMessageLength(encoder)];
+        // Fields that were never set may lie beyond the buffer, which grows only when it is written.
+        writer.getBuffer().checkLimit(message.length);
         writer.getBuffer().getBytes(0, message);
         return message;
     }

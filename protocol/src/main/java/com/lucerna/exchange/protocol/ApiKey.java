@@ -2,12 +2,9 @@ package com.lucerna.exchange.protocol;
 
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
 
 /**
@@ -17,14 +14,13 @@ import org.agrona.DirectBuffer;
  * @param secret 64 hexadecimal digits, whose ASCII bytes are the HMAC key
  */
 public record ApiKey(int keyId, String secret) {
-    private static final String MAC_ALGORITHM = "HmacSHA256";
+
     private static final int WEB_KEY_TAG_BYTES = 16;
     private static final Pattern WEB_KEY_PREFIX = Pattern.compile("([0-9]{1,9})-");
 
     public static ApiKey derive(byte[] masterSecret, int keyId) {
         byte[] input = ("lucerna-api-key-v1:" + keyId).getBytes(StandardCharsets.US_ASCII);
-        return new ApiKey(
-                keyId, HexFormat.of().formatHex(createMac(masterSecret).doFinal(input)));
+        return new ApiKey(keyId, HexFormat.of().formatHex(new Hmac(masterSecret).computeTag(input)));
     }
 
     /** Returns the name of this key in the web API. Some calls carry no signature, so it cannot be guessed. */
@@ -42,7 +38,7 @@ public record ApiKey(int keyId, String secret) {
         return keyId + "-" + HexFormat.of().formatHex(tag, 0, WEB_KEY_TAG_BYTES);
     }
 
-    /** Returns the key id that a web key or listen key claims, or 0, which no key has. */
+    /** Returns the key id that a web key or listen key claims, or 0, which no client has. */
     public static int parseKeyId(String webKey) {
         Matcher matcher = WEB_KEY_PREFIX.matcher(webKey);
         return matcher.lookingAt() ? Integer.parseInt(matcher.group(1)) : 0;
@@ -50,11 +46,11 @@ public record ApiKey(int keyId, String secret) {
 
     /** Returns the HMAC-SHA256 of the concatenated {@code parts} under this key. */
     public byte[] sign(byte[]... parts) {
-        Mac mac = createMac(secret.getBytes(StandardCharsets.US_ASCII));
-        for (byte[] part : parts) {
-            mac.update(part);
-        }
-        return mac.doFinal();
+        return createHmac().computeTag(parts);
+    }
+
+    public Hmac createHmac() {
+        return new Hmac(secret.getBytes(StandardCharsets.US_ASCII));
     }
 
     /** Returns the proof for the {@code Login} message at {@code messageOffset}, whose other fields are set. */
@@ -62,16 +58,6 @@ public record ApiKey(int keyId, String secret) {
         byte[] fields = new byte[LoginDecoder.proofEncodingOffset()];
         buffer.getBytes(messageOffset + Messages.HEADER_BYTES, fields);
         return sign(challenge, fields);
-    }
-
-    private static Mac createMac(byte[] key) {
-        try {
-            Mac mac = Mac.getInstance(MAC_ALGORITHM);
-            mac.init(new SecretKeySpec(key, MAC_ALGORITHM));
-            return mac;
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("cannot initialize algorithm=" + MAC_ALGORITHM, exception);
-        }
     }
 
     @Override

@@ -14,6 +14,11 @@ public final class Limits {
 
     public static final int INSURANCE_ACCOUNT_ID = 0;
     public static final int FEE_ACCOUNT_ID = 1;
+    /**
+     * The key of the exchange's own readers of public data. A gateway accepts it without a log entry or an account.
+     */
+    public static final int OBSERVER_KEY_ID = 0;
+
     /** The key with the admin and read scopes that exists from genesis, on the fee account. */
     public static final int ADMIN_KEY_ID = 1;
 

@@ -10,31 +10,20 @@ import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 
 /** Maps HTTP requests to calls of a {@link Registry}. */
 final class RegistryRoutes {
-    static final int MAX_BODY_BYTES = 64 << 10;
-    static final int MAX_BULK_BODY_BYTES = 64 << 20;
-
-    private static final int MAX_CONCURRENT_BULK_BODIES = 4;
     private static final int DEFAULT_PAGE_LENGTH = 1000;
     private static final Pattern PATH = Pattern.compile("/v1/([a-z]+)(?:/([^/]+))?");
     private static final Pattern PAGE_PARAMETER = Pattern.compile("(after|limit)=(.*)");
 
     private final Registry registry;
-    private final Semaphore bulkPermits = new Semaphore(MAX_CONCURRENT_BULK_BODIES, true);
 
     private record Page(long after, int limit) {}
 
@@ -43,7 +32,7 @@ final class RegistryRoutes {
     }
 
     /** Returns the value of the response's body. */
-    Object handleRequest(String method, URI uri, InputStream body) throws IOException {
+    Object handleRequest(String method, URI uri, byte[] body) {
         Matcher path = PATH.matcher(String.valueOf(uri.getRawPath()));
         String route = path.matches() ? method + " " + path.group(1) + (path.group(2) == null ? "" : "/{id}") : "";
         return switch (route) {
@@ -65,47 +54,23 @@ final class RegistryRoutes {
                 Page page = parsePage(uri);
                 yield registry.getCheckpoints(page.after(), page.limit());
             }
-            case "POST deposits" -> registry.depositFunds(readBody(body, MAX_BODY_BYTES, DepositRequest.class));
-            case "POST claims" -> registry.claimWithdrawal(readBody(body, MAX_BODY_BYTES, WithdrawalProof.class));
-            case "POST fundings" -> handleBulkBody(body, FundingRequest.class, registry::fundAccounts);
-            case "POST checkpoints" ->
-                handleBulkBody(body, CheckpointSubmission.class, submission -> {
-                    registry.postCheckpoint(submission);
-                    return Map.of();
-                });
+            case "POST deposits" -> registry.depositFunds(parseJson(body, DepositRequest.class));
+            case "POST claims" -> registry.claimWithdrawal(parseJson(body, WithdrawalProof.class));
+            case "POST fundings" -> registry.fundAccounts(parseJson(body, FundingRequest.class));
+            case "POST checkpoints" -> {
+                registry.postCheckpoint(parseJson(body, CheckpointSubmission.class));
+                yield Map.of();
+            }
             case "POST announcements" -> {
-                registry.postAnnouncement(readBody(body, MAX_BODY_BYTES, SignedAnnouncement.class));
+                registry.postAnnouncement(parseJson(body, SignedAnnouncement.class));
                 yield Map.of();
             }
             case "POST aborts" -> {
-                registry.postAbort(readBody(body, MAX_BODY_BYTES, AbortCertificate.class));
+                registry.postAbort(parseJson(body, AbortCertificate.class));
                 yield Map.of();
             }
             default -> throw createNotFound("no route has method=" + method + " path=" + uri.getRawPath());
         };
-    }
-
-    /** Bounds memory: only a few requests at a time may hold more than {@link #MAX_BODY_BYTES}. */
-    private <T> Object handleBulkBody(InputStream body, Class<T> type, Function<T, Object> handler) throws IOException {
-        byte[] prefix = body.readNBytes(MAX_BODY_BYTES);
-        if (prefix.length < MAX_BODY_BYTES) {
-            return handler.apply(parseJson(prefix, type));
-        }
-        bulkPermits.acquireUninterruptibly();
-        try {
-            return handler.apply(readBody(
-                    new SequenceInputStream(new ByteArrayInputStream(prefix), body), MAX_BULK_BODY_BYTES, type));
-        } finally {
-            bulkPermits.release();
-        }
-    }
-
-    private static <T> T readBody(InputStream body, int maxBytes, Class<T> type) throws IOException {
-        byte[] json = body.readNBytes(maxBytes + 1);
-        if (json.length > maxBytes) {
-            throw new RegistryRefusalException(RefusalCode.REQUEST_TOO_LARGE, "the body exceeds maxBytes=" + maxBytes);
-        }
-        return parseJson(json, type);
     }
 
     private static <T> T parseJson(byte[] json, Class<T> type) {

@@ -2,73 +2,89 @@ package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.settlement.RegistryJson;
-import com.lucerna.exchange.settlement.RegistryRefusalException;
-import com.lucerna.exchange.telemetry.HttpServerLimits;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
-import java.io.IOException;
+import com.lucerna.exchange.transport.ChannelQuotas;
+import com.lucerna.exchange.transport.SourceQuota;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import javax.net.ssl.SSLContext;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 
-/** Serves a {@link Registry} as JSON over HTTPS, with one virtual thread for each request. */
+/** Serves a {@link Registry} as JSON over HTTPS. A client's certificate is optional. */
 public final class RegistryServer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RegistryServer.class);
-    private static final int BACKLOG = 1024;
+    private static final int MAX_CONNECTIONS = 4_096;
+    private static final int THREAD_COUNT = 2;
 
-    private final RegistryRoutes routes;
-    private final HttpsServer server;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+            THREAD_COUNT, new DefaultThreadFactory("registry", true), EpollIoHandler.newFactory());
+    private final RequestScheduler scheduler = new RequestScheduler();
+    private final InetSocketAddress boundAddress;
 
-    public RegistryServer(Registry registry, InetSocketAddress address, SSLContext sslContext) {
-        routes = new RegistryRoutes(registry);
-        HttpServerLimits.applyLimits();
-        try {
-            server = HttpsServer.create(address, BACKLOG);
-        } catch (IOException e) {
-            throw new UserInputException("cannot bind the registry's address=" + address + ": " + e.getMessage(), e);
+    public RegistryServer(Registry registry, InetSocketAddress address, SslContext tls) {
+        var routes = new RegistryRoutes(registry);
+        var connections = new SourceQuota<Channel>(MAX_CONNECTIONS);
+        var binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(EpollServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Object source =
+                                SourceQuota.getSource(((InetSocketAddress) channel.remoteAddress()).getAddress());
+                        ChannelQuotas.admitChannel(connections, source, channel);
+                        if (channel.isOpen()) {
+                            channel.pipeline()
+                                    .addLast(
+                                            tls.newHandler(channel.alloc()),
+                                            new HttpServerCodec(),
+                                            new HttpServerKeepAliveHandler(),
+                                            new HttpServerExpectContinueHandler(),
+                                            new RequestHandler(routes, scheduler, connections, source));
+                        }
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new UserInputException("cannot bind the registry's address=" + address + ": " + binding.cause());
         }
-        server.setHttpsConfigurator(new HttpsConfigurator(sslContext));
-        server.createContext("/", this::handleExchange);
-        server.setExecutor(executor);
-        server.start();
+        boundAddress = (InetSocketAddress) binding.channel().localAddress();
+    }
+
+    public static SslContext createTlsContext(Path certificateFile, Path keyFile, Path authorityFile) {
+        try {
+            return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                    .sslProvider(SslProvider.OPENSSL)
+                    .trustManager(authorityFile.toFile())
+                    .clientAuth(ClientAuth.OPTIONAL)
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new UserInputException("cannot load the registry's TLS key: " + e.getMessage(), e);
+        }
     }
 
     public InetSocketAddress getAddress() {
-        return server.getAddress();
+        return boundAddress;
     }
 
     @Override
     public void close() {
-        server.stop(0);
-        executor.close();
-    }
-
-    private void handleExchange(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            int status = 200;
-            Object response;
-            try {
-                response = routes.handleRequest(
-                        exchange.getRequestMethod(), exchange.getRequestURI(), exchange.getRequestBody());
-            } catch (RegistryRefusalException e) {
-                status = e.getCode().getHttpStatus();
-                response = e.toRefusal();
-            } catch (RuntimeException e) {
-                LOGGER.error("request failed: path={}", exchange.getRequestURI().getRawPath(), e);
-                status = 503;
-                response = Map.of("message", "the outcome is unknown; repeat the request");
-            }
-            byte[] body = RegistryJson.MAPPER.writeValueAsBytes(response);
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
-        }
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        scheduler.close();
     }
 }

@@ -14,9 +14,6 @@ import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryStatus;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -60,16 +57,6 @@ class RegistryRoutesTest {
     }
 
     @Test
-    void refusesOversizedBodies() {
-        assertRefused(
-                RefusalCode.REQUEST_TOO_LARGE,
-                () -> sendRequest("POST", "/v1/claims", " ".repeat(RegistryRoutes.MAX_BODY_BYTES + 1)));
-        assertRefused(
-                RefusalCode.REQUEST_TOO_LARGE,
-                () -> sendRequest("POST", "/v1/fundings", " ".repeat(RegistryRoutes.MAX_BULK_BODY_BYTES + 1)));
-    }
-
-    @Test
     void fundsManyAccountsInOneRequest() {
         List<Grant> grants =
                 IntStream.range(0, 100_000).mapToObj(id -> new Grant(id, 5, 10)).toList();
@@ -100,12 +87,7 @@ class RegistryRoutesTest {
     }
 
     private String sendRequest(String method, String uri, String body) {
-        try {
-            return toJson(routes.handleRequest(
-                    method, URI.create(uri), new ByteArrayInputStream(body.getBytes(StandardCharsets.UTF_8))));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return toJson(routes.handleRequest(method, URI.create(uri), body.getBytes(StandardCharsets.UTF_8)));
     }
 
     private static String toJson(Object value) {

@@ -12,7 +12,6 @@ import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import org.junit.jupiter.api.AfterEach;
@@ -79,7 +78,7 @@ class RequestFuzzTest {
         postBody(route, json);
     }
 
-    private void postBody(String route, byte[] json) throws IOException {
-        routes.handleRequest("POST", URI.create("/v1/" + route), new ByteArrayInputStream(json));
+    private void postBody(String route, byte[] json) {
+        routes.handleRequest("POST", URI.create("/v1/" + route), json);
     }
 }

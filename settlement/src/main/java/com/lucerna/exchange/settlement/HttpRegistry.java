@@ -37,6 +37,16 @@ public final class HttpRegistry implements Registry, AutoCloseable {
                 .build();
     }
 
+    /** Creates a client that presents the certificate of a server or the administrator, as large requests require. */
+    public static HttpRegistry createClient(Deployment deployment, String nodeName) {
+        return new HttpRegistry(
+                deployment.exchange().registry().createUri("https"),
+                RegistryTls.createClientContext(
+                        deployment.getAuthorityCertificateFile(),
+                        deployment.getCertificateFile(nodeName),
+                        deployment.getTlsKeyFile(nodeName)));
+    }
+
     public static HttpRegistry createClient(Deployment deployment) {
         return new HttpRegistry(
                 deployment.exchange().registry().createUri("https"),

@@ -6,29 +6,75 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
-/** The TLS settings of the registry's clients. */
+/** The TLS settings of the registry's clients. They accept only a registry's certificate from the exchange's authority. */
 public final class RegistryTls {
+    private static final char[] NO_PASSWORD = {};
+
     private RegistryTls() {}
 
-    /** Returns a context that trusts only the authority in the PEM file {@code authorityFile}. */
+    /** Returns the context of an anonymous client. All files are in PEM encoding. */
     public static SSLContext createClientContext(Path authorityFile) {
-        try (InputStream input = Files.newInputStream(authorityFile)) {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            trustStore.setCertificateEntry(
-                    "authority", CertificateFactory.getInstance("X.509").generateCertificate(input));
+        return createContext(authorityFile, new KeyManager[0]);
+    }
+
+    /** Returns the context of a client that presents a certificate. */
+    public static SSLContext createClientContext(Path authorityFile, Path certificateFile, Path keyFile) {
+        try {
+            byte[] key =
+                    Base64.getMimeDecoder().decode(Files.readString(keyFile).replaceAll("-----[A-Z ]+-----", ""));
+            KeyStore store = createStore();
+            store.setKeyEntry(
+                    "client",
+                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)),
+                    NO_PASSWORD,
+                    new Certificate[] {readCertificate(certificateFile)});
+            var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keyManagers.init(store, NO_PASSWORD);
+            return createContext(authorityFile, keyManagers.getKeyManagers());
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw new UserInputException("cannot load " + certificateFile + " with " + keyFile + ": " + e, e);
+        }
+    }
+
+    private static SSLContext createContext(Path authorityFile, KeyManager[] keyManagers) {
+        try {
+            KeyStore store = createStore();
+            store.setCertificateEntry("authority", readCertificate(authorityFile));
             var trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(trustStore);
+            trustManagers.init(store);
+            var trustManager =
+                    new RegistryTrustManager((X509TrustManager) trustManagers.getTrustManagers()[0]);
             SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(null, trustManagers.getTrustManagers(), null);
+            context.init(keyManagers, new TrustManager[] {trustManager}, null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
             throw new UserInputException("cannot load the authority certificate " + authorityFile + ": " + e, e);
+        }
+    }
+
+    /** The store stays in memory. PKCS #12 would spend 10,000 iterations on encrypting the key. */
+    private static KeyStore createStore() throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        return store;
+    }
+
+    private static Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return CertificateFactory.getInstance("X.509").generateCertificate(input);
         }
     }
 }

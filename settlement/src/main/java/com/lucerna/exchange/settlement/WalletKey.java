@@ -2,17 +2,14 @@ package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.Digest;
-import java.security.GeneralSecurityException;
+import com.lucerna.exchange.protocol.Hmac;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The secret that authorizes deposits from one account's wallet. The administrator derives it from the wallet master
  * secret and gives it to the trader. It never crosses the network: a request carries an HMAC-SHA256 of its fields.
  */
 public final class WalletKey {
-    private static final String ALGORITHM = "HmacSHA256";
 
     private final int accountId;
     private final Digest secret;
@@ -46,12 +43,6 @@ public final class WalletKey {
     }
 
     private static Digest computeHmac(byte[] key, CanonicalWriter message) {
-        try {
-            Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(key, ALGORITHM));
-            return new Digest(mac.doFinal(message.toBytes()));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK has no HMAC-SHA256 implementation", e);
-        }
+        return new Digest(new Hmac(key).computeTag(message.toBytes()));
     }
 }

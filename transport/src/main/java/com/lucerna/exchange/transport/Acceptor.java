@@ -1,10 +1,13 @@
 package com.lucerna.exchange.transport;
 
 import com.lucerna.exchange.config.UserInputException;
+import io.netty.channel.unix.NativeInetAddress;
 import io.netty.channel.unix.Socket;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,11 +65,28 @@ final class Acceptor extends Selectable {
                 if (descriptor < 0) {
                     return;
                 }
-                new TlsLink(network, kind, listener, /* isServer= */ true).accept(new Socket(descriptor));
+                admitSocket(new Socket(descriptor));
             }
         } catch (IOException e) {
             pause(e.toString());
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void admitSocket(Socket socket) {
+        var link = new TlsLink(network, kind, listener, /* isServer= */ true);
+        InetAddress peer =
+                NativeInetAddress.address(peerAddress, 1, peerAddress[0]).getAddress();
+        // With the kind in the source, a host's clients cannot crowd out its servers.
+        TlsLink evicted = network.anonymousLinks.addItem(List.of(kind, SourceQuota.getSource(peer)), link);
+        if (evicted == link) {
+            closeQuietly(socket);
+            return;
+        }
+        if (evicted != null) {
+            evicted.network.submit(evicted::evict);
+        }
+        link.accept(socket);
     }
 
     @Override

@@ -32,12 +32,18 @@ public final class EpollNetwork implements Network {
     private static final long MAX_SOCKET_COUNT =
             ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount()
                     - RESERVED_DESCRIPTOR_COUNT;
+    /** The accepted connections of this process whose peers are not yet authenticated. */
+    private static final SourceQuota<TlsLink> ANONYMOUS_LINKS =
+            new SourceQuota<>(Math.clamp(MAX_SOCKET_COUNT / 4, 1, 1 << 14));
+
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
     private static final PortRedirects PORT_REDIRECTS =
             PortRedirects.parse(System.getProperty(PortRedirects.PROPERTY, ""));
     private static final int MAX_TASKS_PER_POLL = 16;
 
     private record Timer(long deadlineNs, Runnable action) {}
+
+    final SourceQuota<TlsLink> anonymousLinks;
 
     private final TlsCredentials credentials;
     private final IoHandler ioHandler;
@@ -46,7 +52,7 @@ public final class EpollNetwork implements Network {
     private final Set<Selectable> selectables = new HashSet<>();
     private final ArrayDeque<Selectable> scheduled = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNs));
-    /** The results of handshake steps: at most one for each link. */
+    /** The results of handshake steps, and evictions: at most one of each for a link. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     private Thread pollingThread = Thread.currentThread();
@@ -55,6 +61,11 @@ public final class EpollNetwork implements Network {
     private boolean isClosed;
 
     public EpollNetwork(TlsCredentials credentials) {
+        this(credentials, ANONYMOUS_LINKS);
+    }
+
+    EpollNetwork(TlsCredentials credentials, SourceQuota<TlsLink> anonymousLinks) {
+        this.anonymousLinks = anonymousLinks;
         Epoll.ensureAvailability();
         this.credentials = credentials;
         this.ioHandler = EpollIoHandler.newFactory().newHandler(new InlineExecutor());

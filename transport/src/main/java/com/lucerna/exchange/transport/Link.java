@@ -22,6 +22,12 @@ public interface Link {
     /** Returns the identity in the peer's certificate. Valid from {@code onOpen}. */
     PeerIdentity getPeer();
 
+    /**
+     * Reports that the peer of an accepted {@link LinkKind#CLIENT} link has proved its identity. Until then the link may be
+     * closed to make room for one from another address.
+     */
+    default void markAuthenticated() {}
+
     void setAttachment(@Nullable Object attachment);
 
     @Nullable

@@ -138,6 +138,15 @@ final class TlsLink extends Selectable implements Link {
     }
 
     @Override
+    public void markAuthenticated() {
+        network.anonymousLinks.removeItem(this);
+    }
+
+    void evict() {
+        beginClose("its address has the most connections that are not authenticated");
+    }
+
+    @Override
     public void setAttachment(@Nullable Object attachment) {
         this.attachment = attachment;
     }
@@ -174,6 +183,7 @@ final class TlsLink extends Selectable implements Link {
         if (runningStep == null || runningStep.getAndSet(true)) {
             releaseResources();
         } else {
+            network.anonymousLinks.removeItem(this);
             detachSocket();
         }
     }
@@ -232,6 +242,9 @@ final class TlsLink extends Selectable implements Link {
             undeliveredInput = buffers.saveBytes(step.getEarlyPlaintext());
             handshake = null;
             peer = authenticatedPeer;
+            if (kind == LinkKind.INTERNAL) {
+                markAuthenticated();
+            }
             state = State.OPEN;
             isAnnounced = true;
             isReadPending = true;
@@ -346,6 +359,7 @@ final class TlsLink extends Selectable implements Link {
     }
 
     private void releaseResources() {
+        network.anonymousLinks.removeItem(this);
         closeSocket();
         if (handshake != null) {
             handshake.releaseEngine();

@@ -231,6 +231,30 @@ class EpollNetworkTest {
         assertThat(client.closeReasons).isEmpty();
     }
 
+    @Test
+    void sharesTheUnauthenticatedConnectionsBetweenAddresses() throws IOException {
+        networks.add(new EpollNetwork(AUTHORITY.issueCredentials(GATEWAY), new SourceQuota<>(3)));
+        networks.getLast().listen(address, LinkKind.CLIENT, server);
+        Network network = createNetwork(AUTHORITY.createClientCredentials());
+        for (int count = 1; count <= 4; count++) {
+            network.connect(address, LinkKind.CLIENT, client);
+            int expectedCount = count;
+            pollUntil(() -> server.links.size() == expectedCount);
+            if (count == 1) {
+                server.links.getFirst().markAuthenticated();
+            }
+        }
+
+        network.connect(address, LinkKind.CLIENT, client);
+        pollUntil(() -> client.closeReasons.size() == 1);
+        assertThat(server.links).hasSize(4).allMatch(Link::isOpen);
+
+        try (var _ = new Socket(address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
+            pollUntil(() -> !server.closeReasons.isEmpty());
+            assertThat(server.links).extracting(Link::isOpen).containsExactly(true, false, true, true);
+        }
+    }
+
     static InetSocketAddress findFreeAddress() {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());

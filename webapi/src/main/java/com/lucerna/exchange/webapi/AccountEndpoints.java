@@ -1,9 +1,11 @@
 package com.lucerna.exchange.webapi;
 
 import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,12 +16,12 @@ final class AccountEndpoints {
     private static final int MAX_TRADE_COUNT = 1_000;
 
     private final MarketCatalog catalog;
-    private final FillHistory fills;
+    private final SessionExecutor<PublicData> publicData;
     private final String quoteAsset;
 
-    AccountEndpoints(MarketCatalog catalog, FillHistory fills, String quoteAsset) {
+    AccountEndpoints(MarketCatalog catalog, SessionExecutor<PublicData> publicData, String quoteAsset) {
         this.catalog = catalog;
-        this.fills = fills;
+        this.publicData = publicData;
         this.quoteAsset = quoteAsset;
     }
 
@@ -95,24 +97,18 @@ final class AccountEndpoints {
                         .readStatistics()
                         // The account read fails for a key without the read scope.
                         .thenCombine(account.session.readAccount(), (statistics, _) -> statistics.position())
-                        .thenCompose(position -> waitForFills(account, position))
-                        .thenApply(_ -> Json.createArray(fills
-                                .listFills(
-                                        account.session.getSession().getAccountId(),
-                                        fill -> fill.marketId() == market.getId()
-                                                && fill.tradeId() >= fromId
-                                                && (orderId == 0 || fill.orderId() == orderId)
-                                                && fill.timeMs() >= startTimeMs
-                                                && fill.timeMs() <= endTimeMs,
-                                        limit,
-                                        isFromStart)
-                                .stream()
-                                .map(fill -> formatFill(fill, market)))));
-    }
-
-    private CompletableFuture<Boolean> waitForFills(WebAccount account, long position) {
-        CompletableFuture<Boolean> arrival = fills.waitForPosition(position);
-        return account.timeouts.limitWait(arrival).whenComplete((_, _) -> arrival.cancel(false));
+                        .thenCompose(position -> {
+                            int accountId = account.session.getSession().getAccountId();
+                            Predicate<FillEventDecoder> filter = fill -> fill.marketId() == market.getId()
+                                    && fill.tradeId() >= fromId
+                                    && (orderId == 0 || fill.orderId() == orderId)
+                                    && fill.timeMs() >= startTimeMs
+                                    && fill.timeMs() <= endTimeMs;
+                            return publicData.submitTask(data -> data.waitForFills(position)
+                                    .thenApply(fills -> Json.createArray(
+                                            fills.listFills(accountId, filter, limit, isFromStart).stream()
+                                                    .map(fill -> formatFill(fill, market)))));
+                        }));
     }
 
     private ObjectNode formatFill(Fill fill, Market market) {

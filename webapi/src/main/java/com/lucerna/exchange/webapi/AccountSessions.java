@@ -1,107 +1,74 @@
 package com.lucerna.exchange.webapi;
 
 import com.lucerna.exchange.protocol.ApiKey;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.EpochClock;
 
-/** Authenticates calls, and keeps a session for each API key in use. Scopes are left to the exchange to enforce. */
+/** Keeps a session for each API key in use. */
 final class AccountSessions {
-    /** Under the 10 s for which the engine remembers a closed client order id, so a replayed call is a duplicate. */
-    private static final long MAX_RECEIVE_WINDOW_MS = 5_000;
-
-    private static final long MAX_CLOCK_LEAD_MS = 1_000;
     private static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(5);
 
+    /** Each login is a log entry, so the calls with a revoked key share its failure for this long. */
+    private static final long MIN_LOGIN_INTERVAL_MS = 1_000;
+
     private final Int2ObjectHashMap<WebAccount> accountsByKeyId = new Int2ObjectHashMap<>();
-    private final byte[] masterSecret;
+    private final MarketCatalog catalog;
     private final Function<ApiKey, WebAccount> accountFactory;
     private final EpochClock clock;
     private final int maxSessions;
 
     AccountSessions(
-            byte[] masterSecret, Function<ApiKey, WebAccount> accountFactory, EpochClock clock, int maxSessions) {
-        this.masterSecret = masterSecret;
+            MarketCatalog catalog, Function<ApiKey, WebAccount> accountFactory, EpochClock clock, int maxSessions) {
+        this.catalog = catalog;
         this.accountFactory = accountFactory;
         this.clock = clock;
         this.maxSessions = maxSessions;
     }
 
-    /** Checks the key, and if {@code isSigned} the signature and timestamp, and returns the logged-in account. */
-    CompletableFuture<WebAccount> authenticate(ApiCall call, boolean isSigned) {
-        ApiKey key = findKey(call.webKey());
-        if (!isEqual(key.computeWebKey(), call.webKey())) {
-            throw new ApiException(ApiException.BAD_API_KEY, "Invalid API-key.");
-        }
-        if (isSigned) {
-            checkSignature(call, key);
-        }
-        return logIn(key);
+    MarketCatalog getCatalog() {
+        return catalog;
     }
 
-    /** Listen keys derive from the API key, so they work at every gateway and outlast a restart. */
-    CompletableFuture<WebAccount> authenticateListener(String listenKey) {
-        ApiKey key = findKey(listenKey);
-        if (!isEqual(key.computeListenKey(), listenKey)) {
-            throw new ApiException(ApiException.BAD_LISTEN_KEY, "This listenKey does not exist.");
-        }
-        return logIn(key);
+    /** Starts {@code call} once the key is logged in, {@code symbol} is cached, and its earlier calls have started. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The outer future marks the start, and the inner one is returned.
+    <T> CompletableFuture<T> startCall(ApiKey key, String symbol, Function<WebAccount, CompletableFuture<T>> call) {
+        WebAccount account = openAccount(key);
+        CompletableFuture<?> prefetch = catalog.prefetchMarket(symbol);
+        CompletableFuture<CompletableFuture<T>> started = CompletableFuture.allOf(
+                        account.lastStart, account.waitForLogin().thenCompose(_ -> prefetch))
+                .thenApply(_ -> call.apply(account));
+        account.lastStart = started.handle((_, _) -> true);
+        return started.thenCompose(Function.identity());
     }
 
-    private ApiKey findKey(String token) {
-        int keyId = ApiKey.parseKeyId(token);
-        WebAccount existing = accountsByKeyId.get(keyId);
-        return existing == null ? ApiKey.derive(masterSecret, keyId) : existing.key;
-    }
-
-    private CompletableFuture<WebAccount> logIn(ApiKey key) {
-        WebAccount existing = accountsByKeyId.get(key.keyId());
-        if (existing == null && accountsByKeyId.size() >= maxSessions) {
+    private WebAccount openAccount(ApiKey key) {
+        WebAccount account = accountsByKeyId.get(key.keyId());
+        if (account == null && accountsByKeyId.size() >= maxSessions) {
             throw new ApiException(
                     ApiException.REFUSED, "This gateway serves max_sessions=" + maxSessions + " API keys already.");
         }
-        WebAccount account =
-                existing == null || existing.session.getSession().isClosed() ? accountFactory.apply(key) : existing;
-        accountsByKeyId.put(key.keyId(), account);
-        account.lastUseMs = clock.time();
-        return account.timeouts.limitWait(account.session.getFirstLogin()).thenApply(_ -> account);
-    }
-
-    private void checkSignature(ApiCall call, ApiKey key) {
-        String expected = HexFormat.of().formatHex(key.sign(call.signedText().getBytes(StandardCharsets.UTF_8)));
-        if (!isEqual(expected, call.parameters().getText("signature").toLowerCase(Locale.ROOT))) {
-            throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");
-        }
-        long windowMs =
-                Math.clamp(call.parameters().getLong("recvWindow", MAX_RECEIVE_WINDOW_MS), 0, MAX_RECEIVE_WINDOW_MS);
-        long timestampMs = call.parameters().getLong("timestamp");
         long nowMs = clock.time();
-        if (timestampMs < nowMs - windowMs || timestampMs > nowMs + MAX_CLOCK_LEAD_MS) {
-            throw new ApiException(
-                    ApiException.BAD_TIMESTAMP,
-                    "timestamp=" + timestampMs + " is outside recvWindow=" + windowMs + " of serverTime=" + nowMs);
+        if (account == null
+                || (account.isClosed() && Math.abs(nowMs - account.createTimeMs) >= MIN_LOGIN_INTERVAL_MS)) {
+            account = accountFactory.apply(key);
+            account.createTimeMs = nowMs;
+            accountsByKeyId.put(key.keyId(), account);
         }
-    }
-
-    private static boolean isEqual(String expected, String actual) {
-        return MessageDigest.isEqual(
-                expected.getBytes(StandardCharsets.UTF_8), actual.getBytes(StandardCharsets.UTF_8));
+        account.lastUseMs = nowMs;
+        return account;
     }
 
     void closeIdleAccounts() {
         for (WebAccount account : List.copyOf(accountsByKeyId.values())) {
             boolean isIdle =
                     account.stream.getSubscribers().isEmpty() && clock.time() - account.lastUseMs > IDLE_TIMEOUT_MS;
-            if (isIdle || account.session.getSession().isClosed()) {
+            if (isIdle || account.isClosed()) {
                 account.session.close();
-                accountsByKeyId.remove(account.key.keyId());
+                accountsByKeyId.remove(account.keyId);
             }
         }
     }

@@ -10,6 +10,7 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The JSON conventions of the API: decimals are exact, and are written as strings. */
 final class Json {
@@ -32,6 +33,11 @@ final class Json {
         ArrayNode array = MAPPER.createArrayNode();
         elements.forEach(array::add);
         return array;
+    }
+
+    /** Serializes each element as it is produced, so that a long array never exists as a tree. */
+    static JsonNode writeArray(Stream<? extends JsonNode> elements) {
+        return MAPPER.getNodeFactory().rawValueNode(new RawValue(MAPPER.writeValueAsString(elements.iterator())));
     }
 
     static JsonNode parse(String name, String text) {

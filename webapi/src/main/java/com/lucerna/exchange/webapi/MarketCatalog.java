@@ -8,35 +8,28 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** The listed markets, cached. A symbol's id, tick and lot never change, so a stale entry converts correctly. */
 final class MarketCatalog {
     private final Map<String, Market> marketsBySymbol = new HashMap<>();
-    private final Int2ObjectHashMap<Market> marketsById = new Int2ObjectHashMap<>();
-    private final AsyncSession session;
-    private @Nullable CompletableFuture<List<Market>> runningRead;
-    private @Nullable CompletableFuture<List<Market>> nextRead;
+    private Map<Integer, Market> marketsById = Map.of();
+    private final SharedRead<List<Market>> marketsRead;
 
     MarketCatalog(AsyncSession session) {
-        this.session = session;
+        marketsRead = new SharedRead<>(() -> session.readMarkets().thenApply(this::storeMarkets));
     }
 
-    /** Reads all markets, linearizably. Callers that arrive during one read share the next. */
+    /** Reads all markets, linearizably. */
     CompletableFuture<List<Market>> readMarkets() {
-        if (runningRead == null || runningRead.isDone()) {
-            runningRead = session.readMarkets().thenApply(this::storeMarkets);
-            return runningRead;
-        }
-        if (nextRead == null) {
-            nextRead = runningRead.handle((_, _) -> true).thenCompose(_ -> {
-                nextRead = null;
-                return readMarkets();
-            });
-        }
-        return nextRead;
+        return marketsRead.readValue();
+    }
+
+    /** Reads the markets unless the catalog has {@code symbol}, or any market if that is empty. */
+    CompletableFuture<?> prefetchMarket(String symbol) {
+        boolean isCached = symbol.isEmpty() ? !marketsBySymbol.isEmpty() : marketsBySymbol.containsKey(toKey(symbol));
+        return isCached ? CompletableFuture.completedFuture(true) : readMarkets();
     }
 
     /** Returns the market of a symbol in any case, reading the list again if it is not cached. */
@@ -49,6 +42,18 @@ final class MarketCatalog {
     /** Completes once the catalog has every market of {@code marketIds}. */
     CompletableFuture<?> loadMarkets(IntStream marketIds) {
         return marketIds.allMatch(marketsById::containsKey) ? CompletableFuture.completedFuture(true) : readMarkets();
+    }
+
+    /** Returns an immutable map, which any thread may read. */
+    Map<Integer, Market> getMarketsById() {
+        return marketsById;
+    }
+
+    /** Completes once the catalog has the market, or at once for {@code marketId} 0. */
+    CompletableFuture<?> loadMarket(int marketId) {
+        return marketId == 0 || marketsById.containsKey(marketId)
+                ? CompletableFuture.completedFuture(true)
+                : readMarkets();
     }
 
     Market getMarket(String symbol) {
@@ -68,8 +73,8 @@ final class MarketCatalog {
         marketsBySymbol.clear();
         for (Market market : markets) {
             marketsBySymbol.put(toKey(market.getSymbol()), market);
-            marketsById.put(market.getId(), market);
         }
+        marketsById = markets.stream().collect(Collectors.toUnmodifiableMap(Market::getId, market -> market));
         return markets;
     }
 

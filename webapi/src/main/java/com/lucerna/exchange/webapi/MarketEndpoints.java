@@ -82,9 +82,8 @@ final class MarketEndpoints {
     CompletableFuture<JsonNode> getDepth(Parameters parameters) {
         int limit = parameters.getLimit(MarketStream.DEPTH_LEVEL_COUNT, MarketStream.DEPTH_LEVEL_COUNT);
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> data.getSession()
-                        .readDepth(market.getId(), MarketStream.DEPTH_LEVEL_COUNT)
-                        .thenApply(data.getStream(market.getId())::advanceDepth)
+                .thenCompose(market -> data.getStream(market.getId())
+                        .readDepth()
                         .thenApply(depth -> Json.createObject()
                                 .put("lastUpdateId", depth.sequence())
                                 .put("T", clock.time())
@@ -100,8 +99,8 @@ final class MarketEndpoints {
 
     CompletableFuture<JsonNode> getBookTicker(Parameters parameters) {
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> data.getSession()
-                        .readDepth(market.getId(), 1)
+                .thenCompose(market -> data.getStream(market.getId())
+                        .readDepth()
                         .thenApply(depth -> Json.createObject()
                                 .put("symbol", market.getSymbol())
                                 .put(

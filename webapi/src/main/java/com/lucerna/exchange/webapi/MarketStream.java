@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi;
 
+import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.protocol.Messages;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -40,13 +42,20 @@ final class MarketStream {
     private final ExchangeSession session;
     private final MarketCatalog catalog;
     private final int marketId;
+    private final SharedRead<Depth> depthRead;
     private Depth lastDepth;
 
-    MarketStream(ExchangeSession session, MarketCatalog catalog, int marketId) {
-        this.session = session;
+    MarketStream(AsyncSession session, MarketCatalog catalog, int marketId) {
+        this.session = session.getSession();
+        this.depthRead = new SharedRead<>(
+                () -> session.readDepth(marketId, DEPTH_LEVEL_COUNT).thenApply(this::advanceDepth));
         this.catalog = catalog;
         this.marketId = marketId;
         this.lastDepth = new Depth(marketId, 0, List.of(), List.of());
+    }
+
+    CompletableFuture<Depth> readDepth() {
+        return depthRead.readValue();
     }
 
     void addSubscriber(Topic topic, Subscriber subscriber) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lucerna.exchange.client.CommandResult;
@@ -177,13 +178,25 @@ final class OrderEndpoints {
         return readOrder(account, parameters).thenApply(order -> formatOrder(account, order));
     }
 
+    /** The list may be long, so it is formatted on another thread. */
     CompletableFuture<JsonNode> listOpenOrders(WebAccount account, Parameters parameters) {
-        CompletableFuture<Integer> marketId = parameters.has("symbol")
-                ? catalog.resolveMarket(parameters.getText("symbol")).thenApply(Market::getId)
-                : completedFuture(0);
-        return marketId.thenCompose(account.session::readOpenOrders)
+        int marketId = parameters.has("symbol")
+                ? catalog.getMarket(parameters.getText("symbol")).getId()
+                : 0;
+        if (!account.listPermits.tryAcquire()) {
+            throw new ApiException(ApiException.TOO_MANY_REQUESTS, "Too many openOrders calls are pending.");
+        }
+        return account.session
+                .readOpenOrders(marketId)
                 .thenCompose(orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
-                        .thenApply(_ -> Json.createArray(orders.stream().map(order -> formatOrder(account, order)))));
+                        .thenCompose(_ -> {
+                            Map<Integer, Market> markets = catalog.getMarketsById();
+                            long nowMs = account.getLogTimeMs();
+                            return CompletableFuture.<JsonNode>supplyAsync(() -> Json.writeArray(orders.stream()
+                                    .map(order -> OrderFormat.formatOrder(
+                                            order, requireNonNull(markets.get(order.marketId())), nowMs))));
+                        }))
+                .whenComplete((_, _) -> account.listPermits.release());
     }
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {

@@ -11,13 +11,18 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.transport.SourceQuota;
 import com.lucerna.exchange.webapi.MarketStream.Topic;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** The gateway's own session, and what it keeps from it: markets, public streams, tickers and the fill history. */
+/** An observer's session, and what the gateway keeps from it: markets, public streams, tickers and the fill history. */
 final class PublicData implements SessionListener {
     private static final Map<String, Topic> TOPICS = Map.of(
             "depth",
@@ -37,9 +42,16 @@ final class PublicData implements SessionListener {
     private final AsyncSession session;
     private final MarketCatalog catalog;
     private final FillHistory fills;
+    private final CallTimeouts timeouts;
+    private final SourceQuota<Subscription> quota;
+    private final Map<Subscriber, Set<Subscription>> subscriptionsBySubscriber = new HashMap<>();
 
-    PublicData(SessionGroup group, SessionOptions options, FillHistory fills) {
+    private record Subscription(MarketStream stream, Topic topic, Subscriber subscriber) {}
+
+    PublicData(SessionGroup group, SessionOptions options, FillHistory fills, int maxStreams) {
         this.fills = fills;
+        this.timeouts = new CallTimeouts(group);
+        this.quota = new SourceQuota<>(maxStreams);
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
         session.getSession().subscribe(FeedKind.FILLS, 0, fills.getCompletePosition() + 1);
@@ -53,12 +65,16 @@ final class PublicData implements SessionListener {
         return catalog;
     }
 
-    FillHistory getFills() {
-        return fills;
+    /** Returns the history once it has every fill up to the input {@code position}. */
+    CompletableFuture<FillHistory> waitForFills(long position) {
+        CompletableFuture<Boolean> arrival = fills.waitForPosition(position);
+        return timeouts.limitWait(arrival)
+                .whenComplete((_, _) -> arrival.cancel(false))
+                .thenApply(_ -> fills);
     }
 
     MarketStream getStream(int marketId) {
-        return streams.computeIfAbsent(marketId, _ -> new MarketStream(session.getSession(), catalog, marketId));
+        return streams.computeIfAbsent(marketId, _ -> new MarketStream(session, catalog, marketId));
     }
 
     TradeStatistics getStatistics(int marketId) {
@@ -66,24 +82,54 @@ final class PublicData implements SessionListener {
     }
 
     /** Starts or ends a stream named like {@code btcusdt@depth@100ms}. The interval suffix is ignored. */
-    CompletableFuture<Void> setSubscribed(String streamName, Subscriber subscriber, boolean isSubscribed) {
+    CompletableFuture<Void> setSubscribed(
+            String streamName, Object source, Subscriber subscriber, boolean isSubscribed) {
         String[] parts = streamName.split("@", -1);
         Topic topic = parts.length < 2 ? null : TOPICS.get(parts[1]);
         if (topic == null) {
             throw new ApiException(ApiException.BAD_PARAMETER, "The stream " + streamName + " is not supported.");
         }
         return catalog.resolveMarket(parts[0]).thenAccept(market -> {
+            var subscription = new Subscription(getStream(market.getId()), topic, subscriber);
             if (isSubscribed) {
-                getStream(market.getId()).addSubscriber(topic, subscriber);
+                addSubscription(source, subscription);
             } else {
-                getStream(market.getId()).removeSubscriber(topic, subscriber);
+                removeSubscription(subscription);
             }
         });
     }
 
+    private void addSubscription(Object source, Subscription subscription) {
+        if (!subscriptionsBySubscriber
+                .computeIfAbsent(subscription.subscriber(), _ -> new HashSet<>())
+                .add(subscription)) {
+            return;
+        }
+        Subscription evicted = quota.addItem(source, subscription);
+        if (subscription.equals(evicted)) {
+            removeSubscription(subscription);
+            throw new ApiException(
+                    ApiException.TOO_MANY_REQUESTS, "This address or API key has its share of max_streams.");
+        }
+        subscription.stream().addSubscriber(subscription.topic(), subscription.subscriber());
+        if (evicted != null) {
+            removeSubscriber(evicted.subscriber());
+            evicted.subscriber().close("this address or API key has more than its share of max_streams");
+        }
+    }
+
+    private void removeSubscription(Subscription subscription) {
+        Set<Subscription> subscriptions = subscriptionsBySubscriber.get(subscription.subscriber());
+        if (subscriptions != null && subscriptions.remove(subscription)) {
+            quota.removeItem(subscription);
+            subscription.stream().removeSubscriber(subscription.topic(), subscription.subscriber());
+        }
+    }
+
     void removeSubscriber(Subscriber subscriber) {
-        streams.values()
-                .forEach(stream -> TOPICS.values().forEach(topic -> stream.removeSubscriber(topic, subscriber)));
+        List.copyOf(subscriptionsBySubscriber.getOrDefault(subscriber, Set.of()))
+                .forEach(this::removeSubscription);
+        subscriptionsBySubscriber.remove(subscriber);
     }
 
     @Override

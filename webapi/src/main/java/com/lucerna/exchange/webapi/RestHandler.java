@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -14,24 +13,23 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
 
 /** Answers the HTTP requests of one connection, in order. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final int MAX_PIPELINED_REQUESTS = 256;
-    private static final Pattern SIGNATURE_PARAMETER = Pattern.compile("(^|&)signature=[^&]*");
+    private static final String SIGNATURE_PREFIX = "signature=";
 
-    private final ApiExecutor executor;
+    private final WebApi api;
+    private final Caller caller;
     private CompletableFuture<?> lastResponse = CompletableFuture.completedFuture(true);
     private int pendingCount;
 
-    RestHandler(ApiExecutor executor) {
-        this.executor = executor;
+    RestHandler(WebApi api, Caller caller) {
+        this.api = api;
+        this.caller = caller;
     }
 
     @Override
@@ -41,19 +39,18 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             return;
         }
         boolean isWellFormed = request.decoderResult().isSuccess();
-        CompletableFuture<JsonNode> reply = CompletableFuture.completedFuture(request)
-                .thenApply(RestHandler::parseCall)
-                .thenCompose(call -> executor.submit(api -> api.handleCall(call)));
+        CompletableFuture<byte[]> reply = caller.startCall(() -> api.handleCall(parseCall(request), caller));
         lastResponse = lastResponse
                 .thenCompose(_ -> reply)
                 .handleAsync(
                         (body, failure) -> {
                             pendingCount--;
-                            FullHttpResponse response = failure == null
-                                    ? createResponse(HttpResponseStatus.OK.code(), body)
-                                    : createErrorResponse(ApiException.fromFailure(failure));
-                            HttpUtil.setKeepAlive(response, isWellFormed);
-                            return context.writeAndFlush(response);
+                            if (failure == null) {
+                                return sendResponse(context, HttpResponseStatus.OK.code(), body, isWellFormed);
+                            }
+                            ApiException error = ApiException.fromFailure(failure);
+                            return sendResponse(
+                                    context, error.getHttpStatus(), Json.toBytes(error.toJson()), isWellFormed);
                         },
                         context.executor());
     }
@@ -63,36 +60,49 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
             throw new ApiException(ApiException.BAD_PARAMETER, "The request is malformed or too large.");
         }
         var uri = new QueryStringDecoder(request.uri());
+        String query = uri.rawQuery();
         String body = request.content().toString(StandardCharsets.UTF_8);
         Map<String, String> values = new HashMap<>();
-        for (String text : List.of(body, uri.rawQuery())) {
-            QueryStringDecoder.builder()
-                    .hasPath(false)
-                    .semicolonIsNormalChar(true)
-                    .build(text)
-                    .parameters()
-                    .forEach((name, list) -> values.put(name, list.getFirst()));
-        }
-        String signedText = SIGNATURE_PARAMETER.matcher(uri.rawQuery()).replaceFirst("")
-                + SIGNATURE_PARAMETER.matcher(body).replaceFirst("");
+        addParameters(body, values);
+        addParameters(query, values);
         return new ApiCall(
                 request.method().name() + " " + uri.path(),
                 new Parameters(values),
                 request.headers().get("X-MBX-APIKEY", ""),
-                signedText);
+                removeSignature(query) + removeSignature(body));
     }
 
-    private static FullHttpResponse createErrorResponse(ApiException error) {
-        return createResponse(error.getHttpStatus(), error.toJson());
+    private static void addParameters(String form, Map<String, String> values) {
+        if (!form.isEmpty()) {
+            QueryStringDecoder.builder()
+                    .hasPath(false)
+                    .semicolonIsNormalChar(true)
+                    .build(form)
+                    .parameters()
+                    .forEach((name, list) -> values.put(name, list.getFirst()));
+        }
     }
 
-    private static FullHttpResponse createResponse(int status, JsonNode body) {
-        byte[] bytes = Json.toBytes(body);
+    /** Removes the first {@code signature} parameter, with the separator before it. */
+    private static String removeSignature(String form) {
+        int startIndex = form.startsWith(SIGNATURE_PREFIX) ? 0 : form.indexOf("&" + SIGNATURE_PREFIX);
+        if (startIndex < 0) {
+            return form;
+        }
+        int endIndex = form.indexOf('&', startIndex + 1);
+        return form.substring(0, startIndex) + (endIndex < 0 ? "" : form.substring(endIndex));
+    }
+
+    private static Object sendResponse(ChannelHandlerContext context, int status, byte[] body, boolean isKeepAlive) {
+        if (!context.channel().isWritable()) {
+            return context.close();
+        }
         var response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(bytes));
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
-        return response;
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        HttpUtil.setKeepAlive(response, isKeepAlive);
+        return context.writeAndFlush(response);
     }
 }

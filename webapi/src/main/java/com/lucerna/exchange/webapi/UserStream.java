@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -115,7 +114,7 @@ final class UserStream implements SessionListener {
 
     private void enqueueEvent(int marketId, Runnable handler) {
         lastEvent = lastEvent
-                .thenCompose(_ -> catalog.loadMarkets(marketId == 0 ? IntStream.empty() : IntStream.of(marketId)))
+                .thenCompose(_ -> catalog.loadMarket(marketId))
                 .thenRun(handler)
                 .exceptionally(failure -> {
                     closeSubscribers(ApiException.fromFailure(failure).toJson().toString());

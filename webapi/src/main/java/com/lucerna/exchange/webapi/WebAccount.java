@@ -3,25 +3,43 @@ package com.lucerna.exchange.webapi;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
-import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** The session that this gateway holds for one API key. */
 final class WebAccount {
-    final ApiKey key;
+    private static final int MAX_CONCURRENT_LISTS = 32;
+
+    final int keyId;
     final AsyncSession session;
     final UserStream stream;
-    final CallTimeouts timeouts;
+
+    /** Bounds the memory of the lists of open orders that are being read or formatted. */
+    final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
+
+    private final CallTimeouts timeouts;
+
+    // AccountSessions
+    CompletableFuture<Boolean> lastStart = CompletableFuture.completedFuture(true);
+    long createTimeMs;
     long lastUseMs;
 
-    WebAccount(SessionGroup group, SessionOptions options, UserStream stream, CallTimeouts timeouts) {
-        this.timeouts = timeouts;
-        this.key = options.apiKey();
+    WebAccount(SessionGroup group, SessionOptions options, UserStream stream) {
+        this.timeouts = new CallTimeouts(group);
+        this.keyId = options.apiKey().keyId();
         this.stream = stream;
         this.session = new AsyncSession(group, options, stream);
         session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+    }
+
+    CompletableFuture<Integer> waitForLogin() {
+        if (isClosed()) {
+            return CompletableFuture.failedFuture(
+                    new ApiException(ApiException.BAD_API_KEY, "The exchange has ended the session of this API key."));
+        }
+        return timeouts.limitWait(session.getFirstLogin());
     }
 
     /** Returns the user data stream once it runs, or fails if the key may not read it. */
@@ -32,6 +50,10 @@ final class WebAccount {
             }
             return stream;
         });
+    }
+
+    boolean isClosed() {
+        return session.getSession().isClosed();
     }
 
     long getLogTimeMs() {

@@ -2,45 +2,48 @@ package com.lucerna.exchange.webapi;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.lucerna.exchange.protocol.ApiKey;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
 
-/** Routes calls to their endpoints. It and everything that it holds are used only on the session thread. */
+/**
+ * Routes calls from the network threads: those with an API key to the thread of the accounts' sessions, and public ones
+ * to another, so that they never delay an order. Immutable.
+ */
 final class WebApi {
-    /** Public reads draw on the read budget of the administrator's account, and must leave it some. */
-    private static final int MAX_PUBLIC_CALLS_PER_SECOND = 500;
+    /** The weight of a public call that may describe every market. */
+    private static final int ALL_MARKETS_WEIGHT = 10;
 
-    private final Map<String, Function<ApiCall, CompletableFuture<JsonNode>>> routes = new HashMap<>();
-    private final PublicData publicData;
-    private final AccountSessions accounts;
-    private final EpochClock clock;
-    private long publicCallSecond;
-    private int publicCallCount;
+    private final Map<String, BiFunction<ApiCall, Caller, CompletableFuture<byte[]>>> routes = new HashMap<>();
+    private final SessionExecutor<PublicData> publicData;
+    private final SessionExecutor<AccountSessions> accounts;
 
-    WebApi(PublicData publicData, AccountSessions accounts, String quoteAsset, EpochClock clock) {
+    WebApi(
+            SessionExecutor<PublicData> publicData,
+            SessionExecutor<AccountSessions> accounts,
+            String quoteAsset,
+            EpochClock clock) {
         this.publicData = publicData;
         this.accounts = accounts;
-        this.clock = clock;
+        var markets = new MarketEndpoints(publicData.state(), quoteAsset, clock);
+        addPublic("GET /fapi/v1/ping", 1, _ -> completedFuture(Json.createObject()));
+        addPublic(
+                "GET /fapi/v1/time", 1, _ -> completedFuture(Json.createObject().put("serverTime", clock.time())));
+        addPublic("GET /fapi/v1/exchangeInfo", ALL_MARKETS_WEIGHT, _ -> markets.getExchangeInfo());
+        addMarketRoute("GET /fapi/v1/depth", markets::getDepth);
+        addMarketRoute("GET /fapi/v1/ticker/24hr", markets::getTickers);
+        addMarketRoute("GET /fapi/v1/ticker/bookTicker", markets::getBookTicker);
+        addMarketRoute("GET /fapi/v2/ticker/price", markets::getLastPrices);
+        addMarketRoute("GET /fapi/v1/premiumIndex", markets::getPremiumIndex);
+        addMarketRoute("GET /fapi/v1/openInterest", markets::getOpenInterest);
+        addMarketRoute("GET /fapi/v1/leverageBracket", markets::getLeverageBrackets);
 
-        var markets = new MarketEndpoints(publicData, quoteAsset, clock);
-        addPublic("GET /fapi/v1/ping", _ -> completedFuture(Json.createObject()));
-        addPublic("GET /fapi/v1/time", _ -> completedFuture(Json.createObject().put("serverTime", clock.time())));
-        addPublic("GET /fapi/v1/exchangeInfo", _ -> markets.getExchangeInfo());
-        addPublic("GET /fapi/v1/depth", markets::getDepth);
-        addPublic("GET /fapi/v1/ticker/24hr", markets::getTickers);
-        addPublic("GET /fapi/v1/ticker/bookTicker", markets::getBookTicker);
-        addPublic("GET /fapi/v2/ticker/price", markets::getLastPrices);
-        addPublic("GET /fapi/v1/premiumIndex", markets::getPremiumIndex);
-        addPublic("GET /fapi/v1/openInterest", markets::getOpenInterest);
-        addPublic("GET /fapi/v1/leverageBracket", markets::getLeverageBrackets);
-
-        var orders = new OrderEndpoints(publicData.getCatalog());
+        var orders = new OrderEndpoints(accounts.state().getCatalog());
         addSigned("POST /fapi/v1/order", orders::placeOrder);
         addSigned("PUT /fapi/v1/order", orders::amendOrder);
         addSigned("DELETE /fapi/v1/order", orders::cancelOrder);
@@ -51,65 +54,76 @@ final class WebApi {
         addSigned("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
         addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
 
-        var balances = new AccountEndpoints(publicData.getCatalog(), publicData.getFills(), quoteAsset);
+        var balances = new AccountEndpoints(accounts.state().getCatalog(), publicData, quoteAsset);
         addSigned("GET /fapi/v3/account", (account, _) -> balances.getAccount(account));
         addSigned("GET /fapi/v3/positionRisk", balances::listPositions);
         addSigned("GET /fapi/v1/userTrades", balances::listTrades);
 
-        routes.put("POST /fapi/v1/listenKey", this::getListenKey);
-        routes.put("PUT /fapi/v1/listenKey", this::getListenKey);
-        routes.put(
-                "DELETE /fapi/v1/listenKey",
-                call -> accounts.authenticate(call, false).thenApply(account -> {
-                    account.stream.closeSubscribers("the stream was closed by request");
-                    return Json.createObject();
-                }));
-    }
-
-    private void addPublic(String route, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
-        routes.put(route, call -> {
-            countPublicCall();
-            return endpoint.apply(call.parameters());
+        addUnsigned("POST /fapi/v1/listenKey", WebApi::getListenKey);
+        addUnsigned("PUT /fapi/v1/listenKey", WebApi::getListenKey);
+        addUnsigned("DELETE /fapi/v1/listenKey", (account, _) -> {
+            account.stream.closeSubscribers("the stream was closed by request");
+            return completedFuture(Json.createObject());
         });
     }
 
-    private void countPublicCall() {
-        long second = TimeUnit.MILLISECONDS.toSeconds(clock.time());
-        publicCallCount = second == publicCallSecond ? publicCallCount + 1 : 1;
-        publicCallSecond = second;
-        if (publicCallCount > MAX_PUBLIC_CALLS_PER_SECOND) {
-            throw new ApiException(
-                    ApiException.TOO_MANY_REQUESTS,
-                    "This gateway answers " + MAX_PUBLIC_CALLS_PER_SECOND + " public calls a second; use the streams.");
-        }
+    private void addPublic(String route, int weight, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(route, (call, caller) -> callPublic(call, caller, weight, endpoint));
+    }
+
+    private void addMarketRoute(String route, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(
+                route,
+                (call, caller) ->
+                        callPublic(call, caller, call.parameters().has("symbol") ? 1 : ALL_MARKETS_WEIGHT, endpoint));
+    }
+
+    private CompletableFuture<byte[]> callPublic(
+            ApiCall call, Caller caller, int weight, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
+        caller.chargeAnonymousCall(weight);
+        return publicData.submitTask(_ -> endpoint.apply(call.parameters()).thenApply(Json::toBytes));
     }
 
     private void addSigned(String route, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>> endpoint) {
         routes.put(
                 route,
-                call -> accounts.authenticate(call, true)
-                        .thenCompose(account -> endpoint.apply(account, call.parameters())));
+                (call, caller) -> callPrivate(
+                        caller.authenticateCall(call, /* isSigned= */ true),
+                        call.parameters().getText("symbol", ""),
+                        account -> endpoint.apply(account, call.parameters())));
     }
 
-    private CompletableFuture<JsonNode> getListenKey(ApiCall call) {
-        return accounts.authenticate(call, false)
-                .thenCompose(account -> account.waitForStream()
-                        .thenApply(_ -> Json.createObject().put("listenKey", account.key.computeListenKey())));
+    private void addUnsigned(String route, BiFunction<WebAccount, ApiKey, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(route, (call, caller) -> {
+            ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
+            return callPrivate(key, "", account -> endpoint.apply(account, key));
+        });
     }
 
-    CompletableFuture<JsonNode> handleCall(ApiCall call) {
+    private CompletableFuture<byte[]> callPrivate(
+            ApiKey key, String symbol, Function<WebAccount, CompletableFuture<JsonNode>> endpoint) {
+        return accounts.submitTask(
+                sessions -> sessions.startCall(key, symbol, endpoint).thenApply(Json::toBytes));
+    }
+
+    private static CompletableFuture<JsonNode> getListenKey(WebAccount account, ApiKey key) {
+        return account.waitForStream().thenApply(_ -> Json.createObject().put("listenKey", key.computeListenKey()));
+    }
+
+    /** Returns the JSON of the reply. Call it on the connection's thread. */
+    CompletableFuture<byte[]> handleCall(ApiCall call, Caller caller) {
         var endpoint = routes.get(call.route());
         if (endpoint == null) {
             throw new ApiException(ApiException.UNSUPPORTED, "This operation is not supported.");
         }
-        return endpoint.apply(call);
+        return endpoint.apply(call, caller);
     }
 
-    PublicData getPublicData() {
+    SessionExecutor<PublicData> getPublicData() {
         return publicData;
     }
 
-    AccountSessions getAccounts() {
+    SessionExecutor<AccountSessions> getAccounts() {
         return accounts;
     }
 }

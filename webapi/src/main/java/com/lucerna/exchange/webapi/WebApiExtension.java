@@ -1,12 +1,11 @@
 package com.lucerna.exchange.webapi;
 
-import com.lucerna.exchange.client.DeploymentClients;
-import com.lucerna.exchange.client.ExchangeClient;
-import com.lucerna.exchange.client.SessionGroup;
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.client.SessionThread;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.protocol.ApiKey;
@@ -19,7 +18,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.agrona.concurrent.EpochClock;
@@ -46,55 +44,44 @@ public final class WebApiExtension implements GatewayExtension {
                 .resolve("fill-history");
         FillHistory fills = FillHistoryFile.load(fillsFile, settings.fillHistorySize());
         stopActions.push(() -> FillHistoryFile.save(fills, fillsFile));
-        var thread = new SessionThread(deployment.getAuthorityCertificateFile());
-        stopActions.push(thread::close);
-        var timeouts =
-                new CallTimeouts(task -> thread.submitTask(_ -> CompletableFuture.runAsync(task, Runnable::run)));
-        var exchangeMetrics = new ExchangeMetrics(metrics);
-        var executor = new ApiExecutor(
-                thread,
-                ExchangeClient.awaitResult(thread.submitTask(group -> CompletableFuture.completedFuture(
-                        createApi(deployment, gatewayIndex, settings, group, fills, timeouts)))));
         var gateway = deployment.exchange().getGateway(gatewayIndex);
+        List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, Deployment.getGatewayName(gatewayIndex));
+        Function<ApiKey, SessionOptions> optionsFactory =
+                key -> SessionOptions.createDefault(List.of(gateway.resolveAddress()), key)
+                        .withSlot(FIRST_SLOT + gatewayIndex);
+        SessionOptions observerOptions =
+                optionsFactory.apply(ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
+        EpochClock clock = SystemEpochClock.INSTANCE;
+        var publicData = SessionExecutor.createExecutor(
+                startThread("web-public", deployment),
+                group -> new PublicData(group, observerOptions, fills, settings.maxStreams()));
+        var accounts = SessionExecutor.createExecutor(startThread("web-accounts", deployment), group -> {
+            var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
+            return new AccountSessions(
+                    catalog,
+                    key -> new WebAccount(
+                            group, optionsFactory.apply(key), new UserStream(catalog, settings.quoteAsset(), clock)),
+                    clock,
+                    settings.maxSessions());
+        });
         var server = new WebServer(
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
                 settings,
-                executor);
+                new Caller.Policy(masterSecrets, clock, settings),
+                new WebApi(publicData, accounts, settings.quoteAsset(), clock));
         stopActions.push(server::close);
-        server.scheduleEvery(
-                MAINTENANCE_PERIOD_MS,
-                () -> executor.submit(api -> {
-                    api.getAccounts().closeIdleAccounts();
-                    return exchangeMetrics.refresh(api.getPublicData());
-                }));
+        var exchangeMetrics = new ExchangeMetrics(metrics);
+        server.scheduleEvery(MAINTENANCE_PERIOD_MS, () -> {
+            accounts.runAction(AccountSessions::closeIdleAccounts);
+            publicData.submitTask(exchangeMetrics::refresh);
+        });
     }
 
-    private static WebApi createApi(
-            Deployment deployment,
-            int gatewayIndex,
-            WebSettings settings,
-            SessionGroup group,
-            FillHistory fills,
-            CallTimeouts timeouts) {
-        byte[] masterSecret =
-                SecretFiles.readSecret(deployment.getMasterSecretFile(Deployment.getGatewayName(gatewayIndex)));
-        List<InetSocketAddress> gateways = DeploymentClients.listGateways(deployment, gatewayIndex);
-        Function<ApiKey, SessionOptions> optionsFactory =
-                key -> SessionOptions.createDefault(gateways, key).withSlot(FIRST_SLOT + gatewayIndex);
-        EpochClock clock = SystemEpochClock.INSTANCE;
-        var publicData =
-                new PublicData(group, optionsFactory.apply(ApiKey.derive(masterSecret, Limits.ADMIN_KEY_ID)), fills);
-        var accounts = new AccountSessions(
-                masterSecret,
-                key -> new WebAccount(
-                        group,
-                        optionsFactory.apply(key),
-                        new UserStream(publicData.getCatalog(), settings.quoteAsset(), clock),
-                        timeouts),
-                clock,
-                settings.maxSessions());
-        return new WebApi(publicData, accounts, settings.quoteAsset(), clock);
+    private SessionThread startThread(String name, Deployment deployment) {
+        var thread = new SessionThread(name, deployment.getAuthorityCertificateFile());
+        stopActions.push(thread::close);
+        return thread;
     }
 
     private static SslContext createTlsContext(Deployment deployment, int gatewayIndex) {

@@ -6,10 +6,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -28,36 +26,29 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Accepts HTTPS and secure WebSocket connections, within limits of count, size and idle time. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
 final class WebServer implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 64 << 10;
     private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
-    private static final int MAX_QUEUED_BYTES = 4 << 20;
+
     private static final int IDLE_TIMEOUT_S = 60;
 
-    private final AtomicInteger connectionCount = new AtomicInteger();
     private final EventLoopGroup eventLoops;
 
-    WebServer(InetSocketAddress address, SslContext tls, WebSettings settings, ApiExecutor executor) {
+    WebServer(InetSocketAddress address, SslContext tls, WebSettings settings, Caller.Policy policy, WebApi api) {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 settings.threadCount(), new DefaultThreadFactory("web", true), EpollIoHandler.newFactory());
         var binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
-                .childOption(
-                        ChannelOption.WRITE_BUFFER_WATER_MARK,
-                        new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-                        if (connectionCount.incrementAndGet() > settings.maxConnections()) {
-                            channel.close();
-                        } else {
-                            addHandlers(channel, tls, executor);
+                        var caller = new Caller(policy, channel);
+                        if (channel.isOpen()) {
+                            addHandlers(channel, tls, api, caller);
                         }
                     }
                 })
@@ -69,7 +60,7 @@ final class WebServer implements AutoCloseable {
         }
     }
 
-    private static void addHandlers(Channel channel, SslContext tls, ApiExecutor executor) {
+    private static void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
         channel.pipeline()
                 .addLast(
                         tls.newHandler(channel.alloc()),
@@ -81,8 +72,8 @@ final class WebServer implements AutoCloseable {
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
                         new UpgradeHandler(),
-                        new RestHandler(executor),
-                        new WebSocketHandler(executor, channel));
+                        new RestHandler(api, caller),
+                        new WebSocketHandler(api, caller, channel));
     }
 
     /** Installs the WebSocket protocol when a request asks for it, whatever its path. */

@@ -8,10 +8,18 @@ import com.lucerna.exchange.config.ConfigChecks;
  * @param quoteAsset the name of the currency of all prices and balances
  * @param fillHistorySize the most recent fills, of all accounts, that the gateway keeps
  * @param maxSessions the most API keys in use at once; each takes two file descriptors
+ * @param maxStreams the market streams of all connections together
  */
 record WebSettings(
-        boolean enabled, String quoteAsset, int threadCount, int fillHistorySize, int maxSessions, int maxConnections) {
-    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 2, 1 << 20, 1_000, 3_000);
+        boolean enabled,
+        String quoteAsset,
+        int threadCount,
+        int fillHistorySize,
+        int maxSessions,
+        int maxConnections,
+        int maxStreams,
+        int anonymousCallsPerSecond) {
+    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 2, 1 << 20, 1_000, 3_000, 20_000, 2_000);
 
     WebSettings {
         ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");
@@ -19,5 +27,7 @@ record WebSettings(
         ConfigChecks.checkRange("fill_history_size", fillHistorySize, 1, 1 << 24);
         ConfigChecks.checkRange("max_sessions", maxSessions, 1, 1 << 20);
         ConfigChecks.checkRange("max_connections", maxConnections, 1, 1 << 20);
+        ConfigChecks.checkRange("max_streams", maxStreams, 1, 1 << 24);
+        ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
     }
 }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi;
 
 import com.lucerna.exchange.protocol.ApiKey;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,20 +13,25 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.NullNode;
 
 /** One WebSocket connection, which may take market streams, a user data stream and order entry. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> implements Subscriber {
     private static final int MAX_PENDING_CALLS = 4_096;
     private static final int MAX_STREAMS_PER_CALL = 1_024;
+    private static final int STREAMS_PER_WEIGHT = 16;
+    private static final byte[] NULL_RESULT = toAscii("null");
+    private static final byte[] REPLY_START = toAscii("{\"id\":");
+    private static final byte[] RESULT_START = toAscii(",\"status\":200,\"result\":");
+    private static final byte[] REPLY_END = toAscii("}");
     private static final int MAX_CLOSE_REASON_LENGTH = 100;
     private static final Map<String, String> ROUTES = Map.of(
             "order.place", "POST /fapi/v1/order",
@@ -36,15 +42,17 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
             "v2/account.position", "GET /fapi/v3/positionRisk",
             "depth", "GET /fapi/v1/depth");
 
-    private final ApiExecutor executor;
+    private final WebApi api;
+    private final Caller caller;
     private final Channel channel;
     private boolean isUpgraded;
     private int pendingCount;
-    /** Used only on the session thread. */
+    /** Used only on the thread of the accounts' sessions. */
     private @Nullable UserStream userStream;
 
-    WebSocketHandler(ApiExecutor executor, Channel channel) {
-        this.executor = executor;
+    WebSocketHandler(WebApi api, Caller caller, Channel channel) {
+        this.api = api;
+        this.caller = caller;
         this.channel = channel;
     }
 
@@ -52,7 +60,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof HandshakeComplete handshake) {
             isUpgraded = true;
-            executor.submit(api -> openStreams(api, new QueryStringDecoder(handshake.requestUri())))
+            caller.startCall(() -> openStreams(new QueryStringDecoder(handshake.requestUri())))
                     .exceptionally(failure -> {
                         close(String.valueOf(ApiException.fromFailure(failure).getMessage()));
                         return null;
@@ -67,10 +75,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
     }
 
     /** The URL may name a listen key, as a parameter or as the last path segment, or a market stream. */
-    private CompletableFuture<Void> openStreams(WebApi api, QueryStringDecoder uri) {
+    private CompletableFuture<Void> openStreams(QueryStringDecoder uri) {
         String lastSegment = uri.path().substring(uri.path().lastIndexOf('/') + 1);
         if (lastSegment.contains("@")) {
-            return api.getPublicData().setSubscribed(lastSegment, this, true);
+            return setSubscribed(List.of(lastSegment), true);
         }
         String listenKey = uri.parameters()
                 .getOrDefault("listenKey", List.of(ApiKey.parseKeyId(lastSegment) == 0 ? "" : lastSegment))
@@ -78,14 +86,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
         if (listenKey.isEmpty()) {
             return CompletableFuture.allOf();
         }
+        ApiKey key = caller.authenticateListener(listenKey);
         return api.getAccounts()
-                .authenticateListener(listenKey)
-                .thenCompose(WebAccount::waitForStream)
-                .thenAccept(stream -> {
-                    userStream = stream;
-                    stream.getSubscribers().add(this);
-                    removeIfClosed(api);
-                });
+                .submitTask(sessions -> sessions.startCall(key, "", WebAccount::waitForStream)
+                        .thenAccept(stream -> {
+                            userStream = stream;
+                            stream.getSubscribers().add(this);
+                            leaveUserStreamIfClosed();
+                        }));
     }
 
     @Override
@@ -94,54 +102,82 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
             close("more than " + MAX_PENDING_CALLS + " calls are pending");
             return;
         }
-        ObjectNode reply = Json.createObject();
-        CompletableFuture.completedFuture(frame.text())
-                .thenCompose(text -> {
-                    JsonNode message = Json.parse("the message", text);
-                    reply.set("id", message.get("id"));
+        JsonNode[] id = {NullNode.getInstance()};
+        caller.startCall(() -> {
+                    JsonNode message = Json.parse("the message", frame.text());
+                    id[0] = message.has("id") ? message.get("id") : id[0];
                     return handleMessage(message.path("method").asString(""), message.path("params"));
                 })
                 .whenCompleteAsync(
                         (result, failure) -> {
                             pendingCount--;
                             if (failure == null) {
-                                reply.put("status", 200).set("result", result);
+                                sendFrame(Unpooled.copiedBuffer(
+                                        REPLY_START, Json.toBytes(id[0]), RESULT_START, result, REPLY_END));
                             } else {
                                 ApiException error = ApiException.fromFailure(failure);
-                                reply.put("status", error.getHttpStatus()).set("error", error.toJson());
+                                send(Json.toBytes(Json.createObject()
+                                        .set("id", id[0])
+                                        .put("status", error.getHttpStatus())
+                                        .set("error", error.toJson())));
                             }
-                            send(Json.toBytes(reply));
                         },
                         context.executor());
     }
 
-    private CompletableFuture<JsonNode> handleMessage(String method, JsonNode params) {
+    private CompletableFuture<byte[]> handleMessage(String method, JsonNode params) {
         if (method.equals("SUBSCRIBE") || method.equals("UNSUBSCRIBE")) {
             if (params.size() > MAX_STREAMS_PER_CALL) {
                 throw new ApiException(
                         ApiException.BAD_PARAMETER, "params names more than " + MAX_STREAMS_PER_CALL + " streams.");
             }
-            return executor.submit(api -> OrderEndpoints.collectAll(params.valueStream()
-                            .map(name -> api.getPublicData()
-                                    .setSubscribed(name.asString(""), this, method.equals("SUBSCRIBE")))
-                            .toList())
-                    .whenComplete((_, _) -> removeIfClosed(api))
-                    .thenApply(_ -> JsonNodeFactory.instance.nullNode()));
+            return setSubscribed(
+                            params.valueStream().map(name -> name.asString("")).toList(), method.equals("SUBSCRIBE"))
+                    .thenApply(_ -> NULL_RESULT);
         }
         Parameters parameters = Parameters.fromJson(params);
-        String signedText = parameters.values().entrySet().stream()
-                .filter(entry -> !entry.getKey().equals("signature"))
-                .map(entry -> entry.getKey() + "=" + entry.getValue())
-                .collect(Collectors.joining("&"));
-        var call =
-                new ApiCall(ROUTES.getOrDefault(method, ""), parameters, parameters.getText("apiKey", ""), signedText);
-        return executor.submit(api -> api.handleCall(call));
+        var signedText = new StringJoiner("&");
+        parameters.values().forEach((name, value) -> {
+            if (!name.equals("signature")) {
+                signedText.add(name + "=" + value);
+            }
+        });
+        return api.handleCall(
+                new ApiCall(
+                        ROUTES.getOrDefault(method, ""),
+                        parameters,
+                        parameters.getText("apiKey", ""),
+                        signedText.toString()),
+                caller);
+    }
+
+    private CompletableFuture<Void> setSubscribed(List<String> streamNames, boolean isSubscribed) {
+        caller.chargeAnonymousCall(1 + streamNames.size() / STREAMS_PER_WEIGHT);
+        Object source = caller.getSource();
+        return api.getPublicData()
+                .submitTask(data -> CompletableFuture.allOf(streamNames.stream()
+                                .map(name -> CompletableFuture.completedFuture(name)
+                                        .thenCompose(_ -> data.setSubscribed(name, source, this, isSubscribed)))
+                                .toArray(CompletableFuture<?>[]::new))
+                        .whenComplete((_, _) -> {
+                            if (!channel.isOpen()) {
+                                data.removeSubscriber(this);
+                            }
+                        }));
+    }
+
+    private static byte[] toAscii(String text) {
+        return text.getBytes(StandardCharsets.US_ASCII);
     }
 
     @Override
     public void send(byte[] json) {
+        sendFrame(Unpooled.wrappedBuffer(json));
+    }
+
+    private void sendFrame(ByteBuf json) {
         if (channel.isWritable()) {
-            channel.writeAndFlush(new TextWebSocketFrame(Unpooled.wrappedBuffer(json)));
+            channel.writeAndFlush(new TextWebSocketFrame(json));
         } else {
             channel.close();
         }
@@ -158,16 +194,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFr
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (isUpgraded) {
-            executor.run(this::removeIfClosed);
+            api.getPublicData().runAction(data -> data.removeSubscriber(this));
+            api.getAccounts().runAction(_ -> leaveUserStreamIfClosed());
         }
     }
 
-    private void removeIfClosed(WebApi api) {
-        if (!channel.isOpen()) {
-            api.getPublicData().removeSubscriber(this);
-            if (userStream != null) {
-                userStream.getSubscribers().remove(this);
-            }
+    private void leaveUserStreamIfClosed() {
+        if (userStream != null && !channel.isOpen()) {
+            userStream.getSubscribers().remove(this);
         }
     }
 

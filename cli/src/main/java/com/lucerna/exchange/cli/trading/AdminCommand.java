@@ -5,6 +5,8 @@ import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.Scope;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.ApiKey;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,6 +30,8 @@ import picocli.CommandLine.Parameters;
             AdminCommand.SetLimits.class,
             AdminCommand.IssueKey.class,
             AdminCommand.RevokeKey.class,
+            AdminCommand.ShowKey.class,
+            MasterSecretCommand.class,
             SetMarketCommand.class,
             AdminCommand.SetMode.class,
             AdminCommand.SetWithdrawals.class,
@@ -48,8 +53,26 @@ public final class AdminCommand implements Subcommand {
             commands.issueKey(
                     keyId, accountId, scopes.isEmpty() ? Set.of(Scope.READ, Scope.TRADE) : Set.copyOf(scopes));
             ApiKey key = DeploymentClients.deriveApiKey(deploymentOption.loadDeployment(), keyId);
-            return "account=" + accountId + " key=" + keyId + " web_key=" + key.computeWebKey() + " secret="
-                    + key.secret();
+            return "account=" + accountId + " " + formatKey(key);
+        }
+    }
+
+    private static String formatKey(ApiKey key) {
+        return "key=" + key.keyId() + " web_key=" + key.computeWebKey() + " secret=" + key.secret();
+    }
+
+    @Command(name = "show-key", description = "Print the secrets of API keys, whether or not they have been issued.")
+    static final class ShowKey implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Parameters(paramLabel = "KEY", arity = "1..*")
+        private List<Integer> keyIds = List.of();
+
+        @Override
+        public void run() {
+            Deployment deployment = deploymentOption.loadDeployment();
+            keyIds.forEach(keyId -> System.out.println(formatKey(DeploymentClients.deriveApiKey(deployment, keyId))));
         }
     }
 

@@ -12,6 +12,8 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.example.MarketMaker;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -20,6 +22,7 @@ import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.fault.ProcessFaults;
 import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -127,6 +130,46 @@ final class RunbookTest {
 
         runbooks.runBlock("Leaked key", 1);
         assertThat(cluster.waitForLeader().generation()).isEqualTo(absentGeneration + 1);
+    }
+
+    @Test
+    void rotationAcceptsBothSecretsAndThenOnlyTheNewOne() throws Exception {
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            int keyId = trader.getAccount().accountId();
+            ApiKey oldKey = DeploymentClients.deriveApiKey(exchange.getDeployment(), keyId);
+
+            String output = runbooks.setVariable("KEY", keyId).runBlock("Master secret rotation", 0);
+
+            ApiKey newKey = DeploymentClients.deriveApiKey(exchange.getDeployment(), keyId);
+            assertThat(output).contains(newKey.secret()).doesNotContain(oldKey.secret());
+            assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.OK);
+            assertThat(readOpenOrders(oldKey)).hasSize(1).isEqualTo(readOpenOrders(newKey));
+            assertThat(listWebStatuses(oldKey, newKey)).containsExactly(200, 200);
+
+            runbooks.runBlock("Master secret rotation", 1);
+
+            assertThat(readOpenOrders(newKey)).hasSize(1);
+            assertThatThrownBy(() -> readOpenOrders(oldKey)).hasMessageContaining("BAD_PROOF");
+            assertThat(listWebStatuses(oldKey, newKey)).containsExactly(401, 200);
+            assertThatThrownBy(trader::getAccount).isInstanceOf(ExchangeException.Refused.class);
+        }
+    }
+
+    private List<Integer> listWebStatuses(ApiKey oldKey, ApiKey newKey) throws Exception {
+        try (var client = new WebClient(exchange.getDeployment(), "127.0.0.1")) {
+            return List.of(
+                    client.getSigned("/fapi/v3/account", oldKey).statusCode(),
+                    client.getSigned("/fapi/v3/account", newKey).statusCode());
+        }
+    }
+
+    private List<OrderState> readOpenOrders(ApiKey key) {
+        Deployment deployment = exchange.getDeployment();
+        var options = SessionOptions.createDefault(DeploymentClients.listGateways(deployment, 0), key)
+                .withSlot(1);
+        try (var client = ExchangeClient.connect(options, deployment.getAuthorityCertificateFile())) {
+            return client.getOpenOrders(MARKET_ID);
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageLengths;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
@@ -63,7 +64,7 @@ public final class OperatorLink {
     private final PeerIdentity identity;
     private final Handler handler;
     private final LinkListener listener = new Listener();
-    private final OperatorFrames frames = new OperatorFrames();
+
     private final MessageWriter writer = new MessageWriter();
     private final OperatorStatusDecoder statusDecoder = new OperatorStatusDecoder();
     private final LinkQueryEncoder queryEncoder = new LinkQueryEncoder();
@@ -243,7 +244,7 @@ public final class OperatorLink {
                 return;
             }
             try {
-                frames.checkFrame(buffer, offset, length);
+                MessageLengths.checkFrame(buffer, offset, length);
             } catch (MalformedFrameException e) {
                 disconnect("malformed frame: " + e.getMessage());
                 return;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.gateway.command;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
-import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.Gateway;
 import com.lucerna.exchange.gateway.GatewayExtension;
@@ -65,20 +65,20 @@ final class GatewayServer implements AutoCloseable {
         ExchangeConfig.GatewayConfig config = deployment.exchange().getGateway(gatewayIndex);
         String nodeName = Deployment.getGatewayName(gatewayIndex);
         GatewaySettings settings = deployment.loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS);
-        byte[] masterSecret = SecretFiles.readSecret(deployment.getMasterSecretFile(nodeName));
+        List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, nodeName);
         Path dataDirectory = Files.createDirectories(deployment.getDataDirectory(nodeName));
         lockDirectory(dataDirectory);
 
         var watermarkStore = new FileWatermarkStore(dataDirectory);
         resources.push(watermarkStore::writeFile);
-        HttpRegistry registry = HttpRegistry.createClient(deployment);
+        HttpRegistry registry = HttpRegistry.createClient(deployment, nodeName);
         var directory = new RegistryClusterDirectory(deployment, dataDirectory, registry::getClusters);
         startPeriodicTask("gateway-directory", directory::refresh, DIRECTORY_INTERVAL_MS);
         startPeriodicTask("gateway-watermark", watermarkStore::writeFile, WATERMARK_INTERVAL_MS);
 
         var metrics = new Metrics();
         var gateway = new Gateway(
-                gatewayIndex, config.resolveAddress(), masterSecret, settings, directory, watermarkStore, metrics);
+                gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
         gateway.setRelays(settings.relays().stream()
                 .map(relay -> resolveRelay(deployment, relay))
                 .toList());

@@ -18,11 +18,13 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The conflated feed. Each market is queried twice per interval, however many subscribe to it. Each sink is served at
- * its own phase of the interval, so the socket writes are spread evenly and one write carries all of a sink's markets.
+ * The conflated feed. Each market and {@link DepthTier} is queried up to twice per interval, however many subscribe to
+ * it. Each sink is served at its own phase of the interval, so the socket writes are spread evenly and one write carries
+ * all of a sink's markets.
  */
 final class DepthFeed {
-    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(20);
+    private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(20);
+    private static final int KEY_BITS = 18;
     private static final long QUERY_TIMEOUT_NS = SECONDS.toNanos(1);
     private static final int QUERIES_PER_INTERVAL = 2;
     private static final int MAX_SUBSCRIBERS_PER_POLL = 512;
@@ -45,7 +47,9 @@ final class DepthFeed {
         }
 
         long getQueryIntervalNs() {
-            return Math.max(intervalNs / QUERIES_PER_INTERVAL, MIN_INTERVAL_NS);
+            return Math.max(
+                    intervalNs / QUERIES_PER_INTERVAL,
+                    MILLISECONDS.toNanos(DepthTier.selectTier(levelCount).minIntervalMs));
         }
 
         void scheduleAfter(long nowNs) {
@@ -57,7 +61,7 @@ final class DepthFeed {
         void remove() {
             market.subscribers.remove(this);
             if (market.subscribers.getSize() == 0) {
-                marketsById.remove(market.marketId);
+                marketsByKey.remove(market.key);
             }
             if (--subscriberCount < schedule.size() / 2) {
                 schedule.removeIf(subscriber -> subscriber.listIndex < 0);
@@ -66,6 +70,7 @@ final class DepthFeed {
     }
 
     private static final class Market {
+        final int key;
         final int marketId;
         final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
         final DepthSnapshot snapshot = new DepthSnapshot();
@@ -76,14 +81,16 @@ final class DepthFeed {
         long queryTimeNs;
         long nextQueryNs;
 
-        Market(int marketId) {
+        Market(int key, int marketId, long nowNs) {
+            queryTimeNs = nowNs - RETRY_DELAY_NS;
+            this.key = key;
             this.marketId = marketId;
         }
     }
 
     private final FeedChannel channel;
     private final RandomGenerator random;
-    private final Int2ObjectHashMap<Market> marketsById = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Market> marketsByKey = new Int2ObjectHashMap<>();
 
     /** Holds every subscriber, and at most as many cancelled ones. */
     private final PriorityQueue<Subscriber> schedule =
@@ -101,15 +108,16 @@ final class DepthFeed {
         this.random = random;
     }
 
-    /** The ids of this feed's queries are negative, with the market id in their low 16 bits. */
+    /** The ids of this feed's queries are negative, with the key of the market and tier in their low bits. */
     static boolean ownsQuery(long queryId) {
         return queryId < 0;
     }
 
     Subscription subscribe(FeedSink sink, int marketId, int levelCount, int intervalMs, long nowNs) {
-        Market market = marketsById.computeIfAbsent(marketId, (int id) -> new Market(id));
-        var subscriber =
-                new Subscriber(sink, market, levelCount, Math.max(MILLISECONDS.toNanos(intervalMs), MIN_INTERVAL_NS));
+        Market market = marketsByKey.computeIfAbsent(
+                DepthTier.computeKey(marketId, levelCount), (int key) -> new Market(key, marketId, nowNs));
+        var subscriber = new Subscriber(
+                sink, market, levelCount, MILLISECONDS.toNanos(DepthTier.limitIntervalMs(levelCount, intervalMs)));
         market.subscribers.add(subscriber);
         subscriberCount++;
         subscriber.scheduleAfter(nowNs);
@@ -121,15 +129,16 @@ final class DepthFeed {
     }
 
     void sendDueQueries(long nowNs) {
-        for (Market market : marketsById.values()) {
-            if ((market.hasNewDemand && market.queryId == 0) || nowNs - market.nextQueryNs >= 0) {
+        for (Market market : marketsByKey.values()) {
+            if ((market.hasNewDemand && market.queryId == 0 && nowNs - market.queryTimeNs >= RETRY_DELAY_NS)
+                    || nowNs - market.nextQueryNs >= 0) {
                 sendQuery(market, nowNs);
             }
         }
     }
 
     void onChannelOpen(long nowNs) {
-        for (Market market : marketsById.values()) {
+        for (Market market : marketsByKey.values()) {
             if (market.queryId != 0) {
                 market.nextQueryNs = nowNs;
             }
@@ -147,7 +156,7 @@ final class DepthFeed {
         }
         market.queryTimeNs = nowNs;
         market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
-        market.queryId = Long.MIN_VALUE | ++queryCount << Short.SIZE | market.marketId;
+        market.queryId = Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
         MessageWriter.beginMessage(queryEncoder, queryBuffer, 0)
                 .marketId(market.marketId)
                 .levelCount(market.queryLevelCount);
@@ -155,13 +164,13 @@ final class DepthFeed {
     }
 
     void onReply(long queryId, DirectBuffer buffer, int offset, int length) {
-        Market market = marketsById.get((int) (queryId & 0xFFFF));
+        Market market = marketsByKey.get((int) (queryId & ((1 << KEY_BITS) - 1)));
         if (market == null || market.queryId != queryId) {
             return;
         }
         market.queryId = 0;
         if (length == 0) {
-            market.nextQueryNs = market.queryTimeNs + MIN_INTERVAL_NS;
+            market.nextQueryNs = market.queryTimeNs + RETRY_DELAY_NS;
         } else if (Messages.getTemplateId(buffer, offset) != DepthReplyDecoder.TEMPLATE_ID) {
             rejectSubscribers(market);
         } else {

@@ -14,7 +14,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Answers the depth queries of any number of shards from one conflated subscription per market. */
+/** Answers the depth queries of any number of shards from one conflated subscription per market and tier. */
 final class RelayDepthCache {
     private static final int REFRESH_INTERVAL_MS = 100;
 
@@ -57,7 +57,7 @@ final class RelayDepthCache {
     }
 
     private final Feeds feeds;
-    private final Int2ObjectHashMap<Entry> entriesByMarketId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Entry> entriesByKey = new Int2ObjectHashMap<>();
 
     RelayDepthCache(Feeds feeds) {
         this.feeds = feeds;
@@ -65,23 +65,24 @@ final class RelayDepthCache {
 
     /** Writes the latest snapshot into {@code reply}, or nothing if the first is still on its way. */
     void answerQuery(int marketId, int levelCount, LinkReplyEncoder reply, long nowNs) {
-        Entry entry = entriesByMarketId.get(marketId);
+        int key = DepthTier.computeKey(marketId, levelCount);
+        Entry entry = entriesByKey.get(key);
         if (entry == null || entry.levelCount < levelCount) {
             if (entry != null) {
                 entry.subscription.cancel();
             }
             entry = new Entry(marketId, levelCount);
-            entriesByMarketId.put(marketId, entry);
+            entriesByKey.put(key, entry);
         }
         entry.lastQueryNs = nowNs;
         reply.putReply(entry.reply, 0, entry.replyLength);
         if (entry.isRejected) {
-            entriesByMarketId.remove(marketId);
+            entriesByKey.remove(key);
         }
     }
 
     void removeUnusedEntries(long nowNs) {
-        for (Iterator<Entry> entries = entriesByMarketId.values().iterator(); entries.hasNext(); ) {
+        for (Iterator<Entry> entries = entriesByKey.values().iterator(); entries.hasNext(); ) {
             Entry entry = entries.next();
             if (nowNs - entry.lastQueryNs > UNUSED_TIMEOUT_NS) {
                 entry.subscription.cancel();

@@ -5,6 +5,8 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.launcher.ClusterReport;
 import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,7 +16,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = "Start, inspect and stop the servers of a deployment.",
-        subcommands = {ClusterCommand.Up.class, ClusterCommand.Status.class, ClusterCommand.Down.class})
+        subcommands = {
+            ClusterCommand.Up.class,
+            ClusterCommand.Status.class,
+            ClusterCommand.RestartGateways.class,
+            ClusterCommand.Down.class
+        })
 public final class ClusterCommand implements Subcommand {
     @Command(
             name = "up",
@@ -51,6 +58,23 @@ public final class ClusterCommand implements Subcommand {
                 report.print(System.out);
             }
             return report.findLeader().isPresent() ? 0 : 1;
+        }
+    }
+
+    @Command(name = "restart-gateways", description = "Drain and restart the gateways on this machine, one at a time.")
+    static final class RestartGateways implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Override
+        public void run() {
+            var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
+            for (Node gateway : Node.listGateways(cluster.getDeployment())) {
+                cluster.stopNodes(List.of(gateway));
+                cluster.startNode(gateway);
+                cluster.waitUntilReady(List.of(gateway));
+                System.out.println("Restarted " + gateway.getName() + ".");
+            }
         }
     }
 

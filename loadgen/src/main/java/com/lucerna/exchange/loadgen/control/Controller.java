@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeStatistics;
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.loadgen.plan.MarketPlan;
@@ -71,7 +72,7 @@ public final class Controller implements AutoCloseable {
         this.context = context;
         this.testbed = testbed;
         workload = context.getWorkload();
-        registry = HttpRegistry.createClient(context.deployment());
+        registry = HttpRegistry.createClient(context.deployment(), Deployment.ADMINISTRATOR_NAME);
         administrator = new Administrator(context);
         setup = new ExchangeSetup(context, administrator, registry);
         clusterMonitor = new ClusterMonitor(context, testbed.cluster());

@@ -78,7 +78,7 @@ final class OperatorServer {
                         new DirectVolume(deployment.getSnapshotDirectory(name)),
                         deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
                         DeploymentIdentities.loadSigningKey(deployment, name),
-                        HttpRegistry.createClient(deployment),
+                        HttpRegistry.createClient(deployment, name),
                         Executors.newSingleThreadExecutor(Thread.ofPlatform()
                                 .name("registry-calls")
                                 .daemon()

@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.fuzzing.Mutator;
+import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
@@ -28,16 +29,13 @@ import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeEncoder;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
-import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FeedAgentTest {
@@ -46,11 +44,12 @@ class FeedAgentTest {
 
     private final Pipeline pipeline = new Pipeline(8192);
     private final FeedQueries queries = new FeedQueries(16);
-    private final List<GatewayLink> links = new ArrayList<>();
+    private final LoopbackNetworks networks = new LoopbackNetworks();
+    private final Network gateway = networks.createNetwork(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0));
     private final MessageWriter writer = new MessageWriter();
     private final FeedAgent agent = new FeedAgent(
             createSpec(),
-            new QueuedNetwork(),
+            networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0)),
             () -> 0,
             pipeline,
             queries,
@@ -59,26 +58,31 @@ class FeedAgentTest {
             new Metrics());
     private long sequence;
 
+    @BeforeEach
+    void startListening() {
+        agent.startListening();
+    }
+
     /** The pipeline is a ring, so a feed agent that only replays would stop the engine. */
     @Test
     void publishesEverySlotBetweenTwoLongReplays() {
         releaseSlots(1, RECORD_COUNT);
         agent.doWork();
-        GatewayLink link = openLink();
+        Link link = openLink();
         for (int count = 0; count < 50; count++) {
-            link.unreadFrames.add(encodeSubscribe());
+            sendFrame(link, encodeSubscribe());
         }
         releaseSlots(1_000, 1);
 
         while (pipeline.peekUnpublished() != null) {
             agent.doWork();
-            assertThat(link.unreadFrames).hasSize(49);
+            assertThat(LoopbackNetworks.countUnreadFrames(link)).isEqualTo(49);
         }
         for (int cycle = 0; cycle < 49; cycle++) {
             agent.doWork();
         }
-        assertThat(link.unreadFrames).isEmpty();
-        assertThat(link.isOpen).isTrue();
+        assertThat(LoopbackNetworks.countUnreadFrames(link)).isZero();
+        assertThat(link.isOpen()).isTrue();
     }
 
     @Test
@@ -91,12 +95,11 @@ class FeedAgentTest {
                 copyMessage(writer.begin(new LinkQueryEncoder()).putQuery(new byte[8], 0, 8)));
         int closedCount = 0;
         for (int round = 0; round < 1_000; round++) {
-            GatewayLink link = openLink();
-            link.unreadFrames.add(mutator.mutateBytes(mutator.chooseElement(frames)));
+            Link link = openLink();
+            sendFrame(link, mutator.mutateBytes(mutator.chooseElement(frames)));
             agent.doWork();
-            closedCount += link.isOpen ? 0 : 1;
-            links.remove(link);
-            agent.onClose(link, "the round has ended");
+            closedCount += link.isOpen() ? 0 : 1;
+            link.close();
         }
         assertThat(closedCount).isBetween(100, 700);
     }
@@ -113,11 +116,15 @@ class FeedAgentTest {
         return message;
     }
 
-    private GatewayLink openLink() {
-        var link = new GatewayLink();
-        links.add(link);
-        agent.onOpen(link);
-        return link;
+    /** Opens a link whose replies are never read. */
+    private Link openLink() {
+        var address = InetSocketAddress.createUnresolved(
+                "localhost", createSpec().getOwnConfig().feedPort());
+        return gateway.connect(address, LinkKind.INTERNAL, agent);
+    }
+
+    private static void sendFrame(Link link, byte[] frame) {
+        link.send(new UnsafeBuffer(frame), 0, frame.length);
     }
 
     /** Passes verified slots through the earlier stages of the pipeline. */
@@ -158,79 +165,5 @@ class FeedAgentTest {
                 null,
                 0,
                 OperatorSettings.DEFAULT);
-    }
-
-    /** Delivers the frames of each link for as long as its reading is enabled. */
-    private final class QueuedNetwork implements Network {
-        @Override
-        public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {}
-
-        @Override
-        public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public int poll() {
-            for (GatewayLink link : links) {
-                while (link.isReadEnabled && !link.unreadFrames.isEmpty()) {
-                    byte[] frame = link.unreadFrames.remove();
-                    agent.onFrame(link, new UnsafeBuffer(frame), 0, frame.length);
-                }
-            }
-            return 0;
-        }
-
-        @Override
-        public void close() {}
-    }
-
-    /** A gateway that reads everything at once. */
-    private static final class GatewayLink implements Link {
-        final ArrayDeque<byte[]> unreadFrames = new ArrayDeque<>();
-        boolean isReadEnabled = true;
-        boolean isOpen = true;
-        private Object attachment;
-
-        @Override
-        public void send(DirectBuffer buffer, int offset, int length) {}
-
-        @Override
-        public void flush() {}
-
-        @Override
-        public long getQueuedBytes() {
-            return 0;
-        }
-
-        @Override
-        public void setReadEnabled(boolean isEnabled) {
-            isReadEnabled = isEnabled;
-        }
-
-        @Override
-        public boolean isOpen() {
-            return isOpen;
-        }
-
-        @Override
-        public PeerIdentity getPeer() {
-            return new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0);
-        }
-
-        @Override
-        public void setAttachment(Object newAttachment) {
-            attachment = newAttachment;
-        }
-
-        @Override
-        public Object getAttachment() {
-            return attachment;
-        }
-
-        @Override
-        public void close() {
-            isOpen = false;
-        }
     }
 }

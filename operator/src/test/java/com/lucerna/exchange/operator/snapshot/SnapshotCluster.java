@@ -6,6 +6,7 @@ import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.SnapshotStatus;

@@ -15,15 +15,12 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,15 +94,11 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         return registry;
     }
 
-    private static SSLContext createServerContext(Deployment deployment) {
-        Path certificateFile = deployment.getCertificateFile(Deployment.REGISTRY_NAME);
-        Path keyFile = deployment.getTlsKeyFile(Deployment.REGISTRY_NAME);
-        try {
-            var builder = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile());
-            return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
-        } catch (IOException | IllegalArgumentException e) {
-            throw new UserInputException("cannot load the registry's TLS key: " + e.getMessage(), e);
-        }
+    private static SslContext createServerContext(Deployment deployment) {
+        return RegistryServer.createTlsContext(
+                deployment.getCertificateFile(Deployment.REGISTRY_NAME),
+                deployment.getTlsKeyFile(Deployment.REGISTRY_NAME),
+                deployment.getAuthorityCertificateFile());
     }
 
     private static Metrics createMetrics(Registry registry) {

@@ -38,7 +38,7 @@ public final class GatewayServer extends Server {
         var gateway = new Gateway(
                 index,
                 config.resolveAddress(),
-                environment.identity().getMasterSecret(),
+                List.of(environment.identity().getMasterSecret()),
                 GatewaySettings.SMALL,
                 directory,
                 createWatermarkStore(process),

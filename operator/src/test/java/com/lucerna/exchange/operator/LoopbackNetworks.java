@@ -1,4 +1,4 @@
-package com.lucerna.exchange.operator.snapshot;
+package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
@@ -16,13 +16,18 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Networks that deliver frames in memory at the receiver's next poll. */
-final class LoopbackNetworks {
+public final class LoopbackNetworks {
     private final Map<Integer, Acceptor> acceptorsByPort = new TreeMap<>();
 
     private record Acceptor(Node node, LinkListener listener) {}
 
-    Network createNetwork(PeerIdentity identity) {
+    public Network createNetwork(PeerIdentity identity) {
         return new Node(identity);
+    }
+
+    /** Returns the frames of {@code link} that have arrived at its peer, which has paused reading. */
+    public static int countUnreadFrames(Link link) {
+        return ((Endpoint) link).remote.unreadFrames.size();
     }
 
     private final class Node implements Network {
@@ -72,9 +77,11 @@ final class LoopbackNetworks {
     private static final class Endpoint implements Link {
         private final Node node;
         private final LinkListener listener;
+        private final Queue<byte[]> unreadFrames = new ArrayDeque<>();
         private Endpoint remote;
         private Object attachment;
         private boolean isClosed;
+        private boolean isReadEnabled = true;
 
         Endpoint(Node node, LinkListener listener) {
             this.node = node;
@@ -92,10 +99,16 @@ final class LoopbackNetworks {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
             remote.node.events.add(() -> {
-                if (!remote.isClosed) {
-                    remote.listener.onFrame(remote, new UnsafeBuffer(frame), 0, length);
-                }
+                remote.unreadFrames.add(frame);
+                remote.deliverFrames();
             });
+        }
+
+        private void deliverFrames() {
+            while (isReadEnabled && !isClosed && !unreadFrames.isEmpty()) {
+                byte[] frame = unreadFrames.remove();
+                listener.onFrame(this, new UnsafeBuffer(frame), 0, frame.length);
+            }
         }
 
         @Override
@@ -108,7 +121,8 @@ final class LoopbackNetworks {
 
         @Override
         public void setReadEnabled(boolean isEnabled) {
-            throw new UnsupportedOperationException("snapshot links always read");
+            isReadEnabled = isEnabled;
+            node.events.add(this::deliverFrames);
         }
 
         @Override

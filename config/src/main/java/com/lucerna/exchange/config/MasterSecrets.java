@@ -1,0 +1,68 @@
+package com.lucerna.exchange.config;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The secrets that API keys derive from. During a rotation there are two, and a gateway accepts the keys of both. The
+ * administrator's files are the original, and each step can be repeated after a crash.
+ */
+public final class MasterSecrets {
+    private static final int SECRET_BYTES = 32;
+
+    private MasterSecrets() {}
+
+    /** Returns a node's copy of the current secret, followed during a rotation by the previous one. */
+    public static List<byte[]> readSecrets(Deployment deployment, String nodeName) {
+        List<byte[]> secrets = new ArrayList<>();
+        secrets.add(SecretFiles.readSecret(deployment.getMasterSecretFile(nodeName)));
+        if (Files.exists(getPreviousFile(deployment, nodeName))) {
+            secrets.add(SecretFiles.readSecret(getPreviousFile(deployment, nodeName)));
+        }
+        return List.copyOf(secrets);
+    }
+
+    /** Generates a new secret unless a rotation is under way, and returns whether it did. Copies both to the gateways. */
+    public static boolean startRotation(Deployment deployment) {
+        List<byte[]> secrets = readSecrets(deployment, Deployment.ADMINISTRATOR_NAME);
+        boolean isNew = Arrays.equals(secrets.getFirst(), secrets.getLast());
+        byte[] current = secrets.getFirst();
+        if (isNew) {
+            current = new byte[SECRET_BYTES];
+            new SecureRandom().nextBytes(current);
+        }
+        for (String nodeName : listHolders(deployment)) {
+            SecretFiles.replaceSecret(getPreviousFile(deployment, nodeName), secrets.getLast());
+            SecretFiles.replaceSecret(deployment.getMasterSecretFile(nodeName), current);
+        }
+        return isNew;
+    }
+
+    /** Deletes the previous secret, and returns whether there was one. */
+    public static boolean finishRotation(Deployment deployment) {
+        List<byte[]> secrets = readSecrets(deployment, Deployment.ADMINISTRATOR_NAME);
+        for (String nodeName : listHolders(deployment).reversed()) {
+            SecretFiles.replaceSecret(deployment.getMasterSecretFile(nodeName), secrets.getFirst());
+            SecretFiles.deleteSecret(getPreviousFile(deployment, nodeName));
+        }
+        return secrets.size() > 1;
+    }
+
+    /** Returns the administrator, then the gateways. */
+    private static List<String> listHolders(Deployment deployment) {
+        List<String> nodeNames = new ArrayList<>(List.of(Deployment.ADMINISTRATOR_NAME));
+        IntStream.range(0, deployment.exchange().gateways().size())
+                .mapToObj(Deployment::getGatewayName)
+                .forEach(nodeNames::add);
+        return nodeNames;
+    }
+
+    private static Path getPreviousFile(Deployment deployment, String nodeName) {
+        return deployment.getKeyDirectory(nodeName).resolve("api-master-previous.key");
+    }
+}

@@ -1,0 +1,188 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.transport.SourceQuota;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives the requests of one connection, one at a time. A request takes a thread only once it has arrived in full, and
+ * only the holder of a certificate may send a large one, so a stalled upload delays nobody.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
+    static final int MAX_ANONYMOUS_BODY_BYTES = 64 << 10;
+    static final int MAX_BODY_BYTES = 64 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
+
+    /** The time to read a response and to send the next request. It exceeds the 30 s of the JDK client's idle pool. */
+    private static final long CLIENT_TIMEOUT_S = 60;
+
+    private final RegistryRoutes routes;
+    private final RequestScheduler scheduler;
+    private final SourceQuota<Channel> connections;
+    private Object source;
+    private int maxBodyBytes = MAX_ANONYMOUS_BODY_BYTES;
+    private @Nullable HttpRequest request;
+
+    /** Null once the body is too large. The rest is read and discarded, so that the client gets the refusal. */
+    private @Nullable ByteArrayOutputStream body;
+
+    private boolean isAnswering;
+    private @Nullable Future<?> timeout;
+
+    RequestHandler(RegistryRoutes routes, RequestScheduler scheduler, SourceQuota<Channel> connections, Object source) {
+        this.routes = routes;
+        this.scheduler = scheduler;
+        this.connections = connections;
+        this.source = source;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            startTimeout(context);
+            try {
+                source = context.pipeline()
+                        .get(SslHandler.class)
+                        .engine()
+                        .getSession()
+                        .getPeerPrincipal();
+                maxBodyBytes = MAX_BODY_BYTES;
+                connections.moveItem(source, context.channel());
+            } catch (SSLPeerUnverifiedException _) {
+                // An anonymous client stays under its address.
+            }
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (isAnswering
+                || !message.decoderResult().isSuccess()
+                || !context.channel().isWritable()) {
+            context.close();
+            return;
+        }
+        if (message instanceof HttpRequest head) {
+            request = head;
+            body = new ByteArrayOutputStream();
+        }
+        if (message instanceof HttpContent part && body != null) {
+            body.writeBytes(ByteBufUtil.getBytes(part.content()));
+            body = body.size() > maxBodyBytes ? null : body;
+        }
+        if (message instanceof LastHttpContent && request != null) {
+            startAnswer(context, request, body == null ? null : body.toByteArray());
+            body = null;
+        }
+    }
+
+    private void startAnswer(ChannelHandlerContext context, HttpRequest head, byte @Nullable [] content) {
+        isAnswering = true;
+        cancelTimeout();
+        scheduler
+                .scheduleRequest(source, () -> answerRequest(head, content))
+                .whenCompleteAsync(
+                        (response, failure) -> {
+                            isAnswering = false;
+                            startTimeout(context);
+                            if (failure == null) {
+                                context.writeAndFlush(response);
+                            } else {
+                                context.close();
+                            }
+                        },
+                        context.executor());
+    }
+
+    private FullHttpResponse answerRequest(HttpRequest head, byte @Nullable [] content) {
+        try {
+            if (content == null) {
+                throw new RegistryRefusalException(
+                        RefusalCode.REQUEST_TOO_LARGE,
+                        "the body exceeds maxBytes=" + maxBodyBytes
+                                + (maxBodyBytes < MAX_BODY_BYTES ? "; a larger one needs a client certificate" : ""));
+            }
+            return createResponse(
+                    HttpResponseStatus.OK.code(),
+                    routes.handleRequest(head.method().name(), parseUri(head.uri()), content));
+        } catch (RegistryRefusalException e) {
+            return createResponse(e.getCode().getHttpStatus(), e.toRefusal());
+        } catch (RuntimeException e) {
+            LOGGER.error("request failed: uri={}", head.uri(), e);
+            return createResponse(
+                    HttpResponseStatus.SERVICE_UNAVAILABLE.code(),
+                    Map.of("message", "the outcome is unknown; repeat the request"));
+        }
+    }
+
+    private static URI parseUri(String text) {
+        try {
+            return new URI(text);
+        } catch (URISyntaxException e) {
+            throw new RegistryRefusalException(RefusalCode.INVALID_REQUEST, "invalid uri: " + e.getMessage());
+        }
+    }
+
+    private static FullHttpResponse createResponse(int status, Object value) {
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(status),
+                Unpooled.wrappedBuffer(RegistryJson.MAPPER.writeValueAsBytes(value)));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        HttpUtil.setContentLength(response, response.content().readableBytes());
+        return response;
+    }
+
+    private void startTimeout(ChannelHandlerContext context) {
+        if (context.channel().isOpen()) {
+            timeout = context.executor().schedule(() -> context.close(), CLIENT_TIMEOUT_S, TimeUnit.SECONDS);
+        }
+    }
+
+    private void cancelTimeout() {
+        if (timeout != null) {
+            timeout.cancel(false);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        cancelTimeout();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+    }
+}

@@ -1,0 +1,152 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
+import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import com.lucerna.exchange.transport.PeerIdentity;
+import com.lucerna.exchange.transport.PeerIdentity.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RegistryServerTest {
+    private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
+    private static final FundingRequest LARGE_REQUEST = FundingRequest.createFaucetRequest(
+            1, IntStream.range(0, 5_000).mapToObj(id -> new Grant(id, 5, 10)).toList());
+
+    private final SqliteRegistry registry = SqliteRegistry.createInMemory(GENESIS);
+    private final List<AutoCloseable> resources = new ArrayList<>(List.of(registry));
+
+    @TempDir
+    private Path directory;
+
+    private Path authorityFile;
+
+    @BeforeEach
+    void writeAuthority() throws IOException {
+        authorityFile =
+                Files.writeString(directory.resolve("ca.pem"), AUTHORITY.root().certificate());
+    }
+
+    @AfterEach
+    void closeResources() {
+        CloseHelper.closeAll(resources.reversed());
+    }
+
+    @Test
+    void acceptsALargeBodyOnlyWithACertificate() {
+        RegistryServer server = startServer(Role.REGISTRY, "127.0.0.1");
+        HttpRegistry anonymous = createClient(server, RegistryTls.createClientContext(authorityFile));
+
+        assertRefused(RefusalCode.REQUEST_TOO_LARGE, () -> anonymous.fundAccounts(LARGE_REQUEST));
+        assertThat(anonymous.getStatus().lastDepositNumber()).isZero();
+        assertThat(createOperatorClient(server).fundAccounts(LARGE_REQUEST).lastDepositNumber())
+                .isEqualTo(5_000);
+    }
+
+    @Test
+    void servesOthersDuringStalledUploads() throws IOException {
+        RegistryServer server = startServer(Role.REGISTRY, "127.0.0.1");
+        SSLContext anonymous = RegistryTls.createClientContext(authorityFile);
+        for (int count = 0; count < 10; count++) {
+            Socket socket = anonymous
+                    .getSocketFactory()
+                    .createSocket(
+                            server.getAddress().getAddress(),
+                            server.getAddress().getPort());
+            resources.add(socket);
+            socket.getOutputStream()
+                    .write(("POST /v1/checkpoints HTTP/1.1\r\nHost: h\r\nContent-Length: 1000000\r\n\r\n"
+                                    + " ".repeat(100_000))
+                            .getBytes(StandardCharsets.US_ASCII));
+        }
+
+        assertThat(createOperatorClient(server).fundAccounts(LARGE_REQUEST).lastDepositNumber())
+                .isEqualTo(5_000);
+        assertThat(createClient(server, anonymous).getStatus().lastDepositNumber())
+                .isEqualTo(5_000);
+    }
+
+    @Test
+    void clientRejectsAnotherRoleAndAnotherHost() {
+        SSLContext context = RegistryTls.createClientContext(authorityFile);
+
+        assertThatThrownBy(createClient(startServer(Role.GATEWAY, "127.0.0.1"), context)::getStatus)
+                .isInstanceOf(RegistryUnavailableException.class)
+                .hasStackTraceContaining("subject=CN=gateway-0-0");
+        assertThatThrownBy(createClient(startServer(Role.REGISTRY, "127.0.0.2"), context)::getStatus)
+                .isInstanceOf(RegistryUnavailableException.class)
+                .hasStackTraceContaining("No subject alternative names matching");
+    }
+
+    @Test
+    void runsOneRequestOfEachSourceAtATime() {
+        try (var scheduler = new RequestScheduler()) {
+            var release = new CompletableFuture<Integer>();
+            var first = scheduler.scheduleRequest("a", release::join);
+            var second = scheduler.scheduleRequest("a", release::isDone);
+
+            assertThat(scheduler.scheduleRequest("b", () -> 3).join()).isEqualTo(3);
+            release.complete(1);
+            assertThat(first.join()).isEqualTo(1);
+            assertThat(second.join()).isTrue();
+        }
+    }
+
+    private RegistryServer startServer(Role role, String host) {
+        Path keyFile = issueCertificate(role, host);
+        var server = new RegistryServer(
+                registry,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                RegistryServer.createTlsContext(keyFile.resolveSibling("certificate.pem"), keyFile, authorityFile));
+        resources.add(server);
+        return server;
+    }
+
+    private HttpRegistry createOperatorClient(RegistryServer server) {
+        Path keyFile = issueCertificate(Role.OPERATOR, "127.0.0.1");
+        return createClient(
+                server,
+                RegistryTls.createClientContext(authorityFile, keyFile.resolveSibling("certificate.pem"), keyFile));
+    }
+
+    private HttpRegistry createClient(RegistryServer server, SSLContext context) {
+        var client = new HttpRegistry(
+                URI.create("https://127.0.0.1:" + server.getAddress().getPort()), context);
+        resources.add(client);
+        return client;
+    }
+
+    /** Returns the key's file, beside which the certificate is. */
+    private Path issueCertificate(Role role, String host) {
+        Path keyFile = directory.resolve(role.name()).resolve("key.pem");
+        AUTHORITY
+                .issueCertificate(new PeerIdentity(role, 0, 0), List.of(host))
+                .save(keyFile.resolveSibling("certificate.pem"), keyFile);
+        return keyFile;
+    }
+}
