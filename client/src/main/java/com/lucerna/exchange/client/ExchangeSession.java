@@ -309,7 +309,7 @@ public final class ExchangeSession {
                 logTimeOffsetMs = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
                                 .timeMs()
                         - lastReceiveMs;
-            case DrainingDecoder.TEMPLATE_ID -> connector.startConnecting();
+            case DrainingDecoder.TEMPLATE_ID -> connector.handleDraining();
             case ClosingDecoder.TEMPLATE_ID -> connector.handleClosing(buffer, offset);
             default -> {}
         }

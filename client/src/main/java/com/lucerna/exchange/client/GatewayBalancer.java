@@ -15,6 +15,11 @@ final class GatewayBalancer {
 
     private static final int MIN_PROBE_INTERVAL_MS = 500;
     private static final int MAX_PROBE_INTERVAL_MS = 16_000;
+    /** One comparison is often wrong when processors are short, and a move repeats requests and replays feeds. */
+    private static final int CONFIRMATION_COUNT = 3;
+
+    private static final int CONFIRMATION_INTERVAL_MS = 200;
+    private static final int HOLD_AFTER_MOVE_MS = 20_000;
     private static final int MIN_RETURN_DELAY_MS = 30_000;
     /** Spreads the handshakes of the sessions that one failure displaced. */
     private static final int RETURN_SPREAD_MS = 90_000;
@@ -27,11 +32,14 @@ final class GatewayBalancer {
     private final int returnDelayMs;
     private @Nullable Comparison comparison;
     private int presentIndex;
-    private int preferredIndex;
     private int lastTargetIndex;
     private int probeIntervalMs = MIN_PROBE_INTERVAL_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long nextReturnMs;
+    /** The consecutive comparisons in which the present gateway was much slower than {@link #lastTargetIndex}. */
+    private int slowVerdictCount;
+
+    private long nextConfirmationMs;
 
     GatewayBalancer(SessionGroup group, SessionOptions options, List<InetSocketAddress> gateways) {
         this.group = group;
@@ -41,59 +49,86 @@ final class GatewayBalancer {
         returnDelayMs = MIN_RETURN_DELAY_MS + Math.floorMod(sessionHash, RETURN_SPREAD_MS);
     }
 
-    void setPreferredIndex(int index) {
-        preferredIndex = index;
-    }
-
     void handleLogin(int index) {
         presentIndex = index;
         nextReturnMs = group.getNowMs() + returnDelayMs;
     }
 
-    /** Compares the present gateway with the next other one. While slowness lasts, the interval between probes doubles. */
+    /** Compares the present gateway with the next one on another host. While slowness lasts, the interval between probes doubles. */
     void handleSlowness() {
         long nowMs = group.getNowMs();
-        if (comparison != null || gateways.size() == 1 || nowMs < nextProbeMs) {
+        if (comparison != null || slowVerdictCount > 0 || nowMs < nextProbeMs) {
             return;
         }
         probeIntervalMs = nowMs > nextProbeMs + probeIntervalMs + MIN_PROBE_INTERVAL_MS
                 ? MIN_PROBE_INTERVAL_MS
                 : Math.min(2 * probeIntervalMs, MAX_PROBE_INTERVAL_MS);
         nextProbeMs = nowMs + probeIntervalMs;
-        do {
+        for (int step = 0; step < gateways.size(); step++) {
             lastTargetIndex = (lastTargetIndex + 1) % gateways.size();
-        } while (lastTargetIndex == presentIndex);
-        startComparison(lastTargetIndex, /* isReturn= */ false);
+            if (!getHost(lastTargetIndex).equals(getHost(presentIndex))) {
+                startComparison(lastTargetIndex, /* isReturn= */ false);
+                return;
+            }
+        }
     }
 
     /** Returns the index of the gateway to move to, or {@link #NO_MOVE}. Call it periodically while connected. */
-    int pollMove() {
+    int pollMove(int preferredIndex) {
         Comparison running = comparison;
-        if (running == null) {
-            if (presentIndex != preferredIndex && group.getNowMs() >= nextReturnMs) {
-                nextReturnMs = group.getNowMs() + returnDelayMs;
-                startComparison(preferredIndex, /* isReturn= */ true);
+        if (running != null) {
+            return evaluateComparison(running);
+        }
+        long nowMs = group.getNowMs();
+        if (slowVerdictCount > 0) {
+            if (nowMs >= nextConfirmationMs) {
+                startComparison(lastTargetIndex, /* isReturn= */ false);
             }
-            return NO_MOVE;
+        } else if (presentIndex != preferredIndex && nowMs >= nextReturnMs) {
+            nextReturnMs = nowMs + returnDelayMs;
+            startComparison(preferredIndex, /* isReturn= */ true);
         }
-        GatewayProbe present = running.present;
-        GatewayProbe target = running.target;
-        boolean isTargetSlow = target.isMuchSlowerThan(present) || target.getDurationMs() > probeTimeoutMs;
-        boolean shouldMove =
-                !isTargetSlow && (running.isReturn ? target.isAnswered() : present.isMuchSlowerThan(target));
-        if (shouldMove || isTargetSlow || (present.isAnswered() && target.isAnswered())) {
-            cancelComparison();
-        }
-        return shouldMove ? running.targetIndex : NO_MOVE;
+        return NO_MOVE;
     }
 
     void cancelComparison() {
+        slowVerdictCount = 0;
+        closeProbes();
+    }
+
+    private int evaluateComparison(Comparison running) {
+        GatewayProbe present = running.present;
+        GatewayProbe target = running.target;
+        if (target.isMuchSlowerThan(present) || target.getDurationMs() > probeTimeoutMs) {
+            cancelComparison();
+        } else if (running.isReturn && target.isAnswered()) {
+            cancelComparison();
+            return running.targetIndex;
+        } else if (present.isMuchSlowerThan(target)) {
+            closeProbes();
+            nextConfirmationMs = group.getNowMs() + CONFIRMATION_INTERVAL_MS;
+            if (++slowVerdictCount == CONFIRMATION_COUNT) {
+                slowVerdictCount = 0;
+                nextProbeMs = group.getNowMs() + HOLD_AFTER_MOVE_MS;
+                return running.targetIndex;
+            }
+        } else if (present.isAnswered() && target.isAnswered()) {
+            cancelComparison();
+        }
+        return NO_MOVE;
+    }
+
+    private void closeProbes() {
         Comparison running = comparison;
         comparison = null;
         if (running != null) {
             running.present.close();
             running.target.close();
         }
+    }
+
+    private String getHost(int index) {
+        return gateways.get(index).getHostString();
     }
 
     private void startComparison(int targetIndex, boolean isReturn) {

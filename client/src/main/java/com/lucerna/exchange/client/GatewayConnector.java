@@ -53,6 +53,7 @@ final class GatewayConnector implements LinkListener {
     private boolean isConnecting;
     private boolean isLoginSent;
     private int orderIndex;
+    private int preferredIndex;
     private int failureCount;
     private int timeoutCount;
     private long deadlineMs;
@@ -76,18 +77,37 @@ final class GatewayConnector implements LinkListener {
     void preferNextGateway() {
         if (!isConnecting) {
             startConnecting();
-            balancer.setPreferredIndex(orderIndex);
+            preferredIndex = orderIndex;
         }
     }
 
     /** Starts on the next gateway, unless an attempt is under way. */
-    void startConnecting() {
+    private void startConnecting() {
         if (!isConnecting) {
             balancer.cancelComparison();
             isConnecting = true;
             failureCount = 0;
             timeoutCount = 0;
             startAttempt();
+        }
+    }
+
+    /**
+     * Leaves a draining gateway, for the preferred one if that is another. Otherwise a rolling restart would collect
+     * ever more sessions on the gateways that restart last.
+     */
+    void handleDraining() {
+        if (orderIndex == preferredIndex) {
+            startConnecting();
+        } else {
+            moveTo(preferredIndex);
+        }
+    }
+
+    private void moveTo(int targetIndex) {
+        if (!isConnecting) {
+            orderIndex = targetIndex - 1;
+            startConnecting();
         }
     }
 
@@ -127,10 +147,9 @@ final class GatewayConnector implements LinkListener {
                 failAttempt("the login timed out");
             }
         } else if (!isConnecting && established != null) {
-            int targetIndex = balancer.pollMove();
+            int targetIndex = balancer.pollMove(preferredIndex);
             if (targetIndex != GatewayBalancer.NO_MOVE) {
-                orderIndex = targetIndex - 1;
-                startConnecting();
+                moveTo(targetIndex);
             }
         }
     }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
@@ -73,12 +74,28 @@ final class GatewayChoiceTest {
     @Test
     void leavesSlowGatewayWithoutDisconnectOrLostRequest() {
         delaysMsByHost.put("a", 150);
-        runTraffic(1_000);
+        runTraffic(1_500);
 
         assertThat(listLoginHosts()).hasSize(2).endsWith(getPresentHost());
         assertThat(getPresentHost()).isNotEqualTo("a");
         assertThat(disconnectReasons).isEmpty();
         assertEachRequestAnsweredOnce();
+    }
+
+    @Test
+    void staysThroughAShortDelayAndForAWhileAfterAMove() {
+        delaysMsByHost.put("a", 150);
+        runTraffic(600);
+        delaysMsByHost.put("a", 2);
+        runTraffic(5_000);
+        assertThat(network.links).hasSizeGreaterThan(1);
+        assertThat(listLoginHosts()).containsExactly("a");
+
+        delaysMsByHost.put("a", 300);
+        runTraffic(2_000);
+        delaysMsByHost.put(getPresentHost(), 1_000);
+        runTraffic(15_000);
+        assertThat(listLoginHosts()).hasSize(2);
     }
 
     @Test
@@ -115,6 +132,18 @@ final class GatewayChoiceTest {
         runTraffic(130_000);
         assertThat(listLoginHosts()).hasSize(3).endsWith("a");
         assertThat(disconnectReasons).hasSize(1);
+        assertEachRequestAnsweredOnce();
+    }
+
+    @Test
+    void leavesDrainingGatewayForItsFirstOne() {
+        for (int drainCount = 0; drainCount < 2; drainCount++) {
+            loginLinks.getLast().deliver(new DrainingEncoder(), _ -> {});
+            runTraffic(1_000);
+        }
+
+        assertThat(listLoginHosts()).hasSize(3).endsWith("a");
+        assertThat(disconnectReasons).isEmpty();
         assertEachRequestAnsweredOnce();
     }
 
