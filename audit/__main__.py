@@ -13,6 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from audit.cluster.release import copy_release
+from audit.faults.handoff_matrix import split_handoff_cases
 from audit.faults.schedule import SCENARIO_WEIGHTS
 from audit.run import RunOptions, audit_cluster
 
@@ -30,6 +31,13 @@ def _parse_arguments() -> argparse.Namespace:
     add_option("--rate", type=int, help="requests a second for each cluster (default: 1000, or 300 with few cores)")
     add_option("--scenario", action="append", choices=SCENARIO_WEIGHTS, help="only this scenario; repeatable")
     add_option("--timing", action="store_true", help="also check the time limits of P8 to P10, on an idle machine")
+    add_option(
+        "--handoff-matrix",
+        nargs="?",
+        const="",
+        metavar="TEXT",
+        help="run each fault at each step of a handoff instead, or the cases whose name contains TEXT",
+    )
     return parser.parse_args()
 
 
@@ -52,6 +60,11 @@ def run_audit() -> int:
     core_count = len(os.sched_getaffinity(0))
     has_few_cores = core_count < _CORES_PER_CLUSTER * arguments.clusters
     default_names = [name for name in SCENARIO_WEIGHTS if name != "upgrade_cluster" or core_count >= _CORES_PER_CLUSTER]
+    case_groups = (
+        [[]] * arguments.clusters if arguments.handoff_matrix is None else split_handoff_cases(arguments.handoff_matrix)
+    )
+    if not case_groups:
+        sys.exit(f"no handoff case has a name that contains text={arguments.handoff_matrix}")
     runs = [
         RunOptions(
             release=release,
@@ -63,14 +76,17 @@ def run_audit() -> int:
             scenario_names=arguments.scenario or default_names,
             requests_per_second=arguments.rate or (300 if has_few_cores else 1000),
             checks_timing=arguments.timing,
+            handoff_cases=cases,
         )
-        for seed in range(arguments.seed, arguments.seed + arguments.clusters)
+        for seed, cases in enumerate(case_groups, arguments.seed)
     ]
-    with ProcessPoolExecutor(len(runs), multiprocessing.get_context("spawn")) as executor:
+    with ProcessPoolExecutor(arguments.clusters, multiprocessing.get_context("spawn")) as executor:
         reports = list(executor.map(audit_cluster, runs))
     faults = sum((report.faults for report in reports), Counter[str]())
     counters = sum((report.counters for report in reports), Counter[str]())
     violations = sum((report.violations for report in reports), Counter[str]())
+    for line in (line for report in reports for line in report.measurements):
+        print(line)
     print(f"faults: {_format_counts(faults)}\ncounts: {_format_counts(counters)}")
     if violations:
         print(f"violations: {_format_counts(violations)}\nThe logs and data are in {work_directory}")

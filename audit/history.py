@@ -63,6 +63,7 @@ class History:
     claimed_totals: Counter[int] = field(default_factory=Counter)
     wallet_deposits: Counter[int] = field(default_factory=Counter)
     counters: Counter[str] = field(default_factory=Counter)
+    measurements: list[str] = field(default_factory=list)
     faults: Counter[str] = field(default_factory=Counter)
     violations: Counter[str] = field(default_factory=Counter)
 

@@ -15,6 +15,7 @@ from audit.client.registry import Registry
 from audit.cluster.deployment import Deployment
 from audit.cluster.release import Release
 from audit.context import Context, StuckError
+from audit.faults.handoff_matrix import HandoffCase, HandoffMatrix
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.load.observer import Observer
@@ -37,6 +38,8 @@ class RunOptions:
     scenario_names: list[str]
     requests_per_second: int
     checks_timing: bool
+    # If there are any, they replace the random faults and the guards.
+    handoff_cases: list[HandoffCase]
 
 
 @dataclass(frozen=True)
@@ -44,6 +47,7 @@ class RunReport:
     faults: Counter[str]
     counters: Counter[str]
     violations: Counter[str]
+    measurements: list[str]
 
 
 async def _watch_processes(context: Context) -> None:
@@ -91,11 +95,14 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
         wallet_task = group.create_task(wallets.run_requests())
         await context.wait_for_acknowledgment("before the first fault")
 
-        await inject_faults(context, options.fault_count, options.scenario_names)
+        if options.handoff_cases:
+            await HandoffMatrix(context).run_cases(options.handoff_cases)
+        else:
+            await inject_faults(context, options.fault_count, options.scenario_names)
 
         price_task.cancel()
         wallets.is_sending = False
-        if not context.history.violations:
+        if not context.history.violations and not options.handoff_cases:
             context.history.log_event("trying the guards")
             await check_guards(context)
         context.history.log_event("checking the history")
@@ -148,4 +155,4 @@ def audit_cluster(options: RunOptions) -> RunReport:
         checkpoints=len(history.certificates),
     )
     history.log_event(f"finished faults={history.faults.total()} violations={dict(history.violations)}")
-    return RunReport(history.faults, history.counters, history.violations)
+    return RunReport(history.faults, history.counters, history.violations, history.measurements)

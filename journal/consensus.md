@@ -42,3 +42,36 @@ follower's replication stream gets a new stream id, which replies echo and only 
   Nothing was released, so the follower reloads its state (`revokesCommitThatRollbackLostBeforeRelease`).
 - **Gateways must witness feed events and read replies too,** since a follower can publish an entry before the leader's
   results reach any gateway.
+
+## Rollbacks of entries that no client saw
+
+Three seeds of a large run failed with one root cause: a snapshot or the other cluster acted on a committed entry that no
+gateway knew of, and a rollback then lost it.
+
+| Seed | What was lost | Result |
+| --- | --- | --- |
+| 141689 | Green's entry that a snapshot named | Two followers had a log base beyond the leader's log; endless elections |
+| 315959 | Blue's batches that green had imported | Blue's `ABORT` did not follow green's state, and green stopped |
+| 329003 | Blue's `SEAL` and `COMMIT`, which green had imported | Blue aborted and signed its own checkpoint while green was active |
+
+329003 had been filed as a repeat of 141689 from its symptom. It was two active clusters, and could have lost
+acknowledged orders had the gateways followed blue first.
+
+| Option | Verdict |
+| --- | --- |
+| Locate imported snapshots by input position alone | Rejected on paper: it fixes only the first, and a follower that has pruned would have to discard its log. Kept as a fallback for a snapshot that the committed log contradicts |
+| Green's operators as blue's witnesses | Rejected on paper: a rolled-back blue may not know that green exists, so it cannot wait for it |
+| Witness every exported entry | Rejected on paper: a round trip to the gateways for each batch. Green can heal from a later checkpoint instead |
+| Gateways witness epoch ends and handoff entries | Chosen. The notice leaves at commit, in parallel with execution and verification |
+
+The first version waited 2 s for a witness and then went on in every case. That delayed checkpoints while gateways were
+cut off, which `resendAfterFailoverTakesEffectOnce` caught, and it left `COMMIT` unprotected after 2 s. Now only a
+snapshot has a timeout, of 250 ms.
+
+## Failovers of 302 to 517 ms
+
+Eight of the 13 seeds were traced. In six, the old leader restarted within the election. A new leader knows no active
+voter for one round trip, so its followers answered the recovery probe, and the query's term then deposed it, once or
+twice. A node now also declines for 4 T after its last contact with a majority, less the nodes whose links closed or
+that asked themselves. In the other two, a rebooted operator was elected 330 to 510 ms before the gateways noticed their
+dead connections, because they sent only one hello a second. They now probe a silent link every 75 ms.

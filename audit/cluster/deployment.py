@@ -144,6 +144,14 @@ class Deployment:
         log_path = self._work_directory / "logs" / f"{name}.log"
         return Server(name, command, environment, log_path, machine, ports, status_port)
 
+    def create_divergent_command(self, server: Server) -> list[str]:
+        """Returns the command of an operator in the test build that gets every fee wrong (docs/upgrades.md)."""
+        root = self._release.launcher.parents[1]
+        script = 'source "$0/bin/java-home.sh"; exec "$JAVA_HOME/bin/java" $LUCERNA_JAVA_OPTIONS -cp "$0/lib/*" "$@"'
+        options = ["--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-Dlucerna.test.divergentFillInterval=1"]
+        main_class = "com.lucerna.exchange.launcher.upgrade.DivergentOperator"
+        return ["bash", "-c", script, str(root), *options, main_class, *server.command[1:]]
+
     def add_cluster(self, generation: int) -> list[Server]:
         """Adds the operators of an existing cluster file, without starting them."""
         members = self.read_toml(f"cluster-{generation}.toml")["operators"]

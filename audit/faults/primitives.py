@@ -109,7 +109,10 @@ class Injector:
         return self._set_control(servers, "is_stalled", 1)
 
     def slow_disks(self, servers: list[Server]) -> AbstractAsyncContextManager[None]:
-        return self._set_control(servers, "sync_delay_us", self._generator.choice((20_000, 300_000)))
+        return self.delay_syncs(servers, self._generator.choice((20_000, 300_000)))
+
+    def delay_syncs(self, servers: list[Server], delay_us: int) -> AbstractAsyncContextManager[None]:
+        return self._set_control(servers, "sync_delay_us", delay_us)
 
     @contextlib.asynccontextmanager
     async def fill_disks(self, servers: list[Server]) -> AsyncIterator[None]:

@@ -76,7 +76,7 @@ class Scenarios:
         await self._wait_for_start()
         return operators
 
-    def check_acknowledgment_gap(self, promise: str, start_s: float, limit_s: float) -> None:
+    def check_acknowledgment_gap(self, promise: str, start_s: float, limit_s: float) -> float:
         times_s = [
             start_s,
             *(at_s for at_s in self._history.acknowledgment_times_s if at_s > start_s),
@@ -86,8 +86,9 @@ class Scenarios:
         self._history.log_event(f"  longest acknowledgment gap_ms={gap_s * 1000:.0f}")
         if self._context.checks_timing and gap_s > limit_s:
             self._history.report_violation(promise, f"no acknowledgment for gap_s={gap_s:.3f}, limit_s={limit_s}")
+        return gap_s
 
-    async def _check_outage(self, promise: str, duration_s: float) -> None:
+    async def check_outage(self, promise: str, duration_s: float) -> None:
         """No request that is sent from now on may execute, and each must be answered explicitly (P10)."""
         start_s = time.monotonic()
         await asyncio.sleep(duration_s)
@@ -116,7 +117,7 @@ class Scenarios:
         operators = await self._prepare_operators()
         count = self._generator.randint(len(operators) // 2 + 1, len(operators))
         async with self.injector.inject_fault(self._majority_faults.draw_option(), operators[:count]):
-            await self._check_outage("P1", self._generator.uniform(0.5, 2))
+            await self.check_outage("P1", self._generator.uniform(0.5, 2))
 
     async def stall_majority(self) -> None:
         """P1: nothing is acknowledged while a majority cannot sync, and nothing is lost if all then lose power."""
@@ -124,7 +125,7 @@ class Scenarios:
         async with contextlib.AsyncExitStack() as stack:
             stalled = operators[: len(operators) // 2 + 1]
             await stack.enter_async_context(self.injector.inject_fault(self.injector.stall_disks, stalled))
-            await self._check_outage("P1", 1)
+            await self.check_outage("P1", 1)
             if self._generator.random() < 0.5:
                 await stack.enter_async_context(self.injector.inject_fault(self.injector.cut_power, operators))
 
@@ -178,7 +179,7 @@ class Scenarios:
                     while not await server.fetch_status():
                         await asyncio.sleep(0.1)
             # Longer than the 2 s after which a recovery stops waiting for answers, and than its repeat.
-            await self._check_outage("P12", 5)
+            await self.check_outage("P12", 5)
             if fault == injector.wipe_disks and await returning.is_healthy():
                 self._history.report_violation(
                     "P12", f"server={returning.name} votes, although it cannot have caught up"

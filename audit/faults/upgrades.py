@@ -6,15 +6,13 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable
 
-from audit.checks.settlement import check_forged_checkpoints
-from audit.client.registry import create_announcement
-from audit.cluster.deployment import EPOCH_S, format_hosts
 from audit.cluster.server import Server
 from audit.context import Context
 from audit.faults.sampling import ShuffledCycle
 from audit.faults.scenarios import Scenarios
+from audit.faults.upgrade_steps import UpgradeSteps
 
-_GAP_LIMIT_S = 1.0
+GAP_LIMIT_S = 1.0
 
 # Takes the time.time() of the handoff.
 _Disturbance = Callable[[float], contextlib.AbstractAsyncContextManager[None]]
@@ -28,23 +26,16 @@ class Upgrades:
         self._generator = generator
         self._scenarios = scenarios
         self._injector = scenarios.injector
+        self._steps = UpgradeSteps(context)
         self._aborts = ShuffledCycle[_Disturbance](generator, [self._request_abort, self._stop_green])
         self._disturbances = ShuffledCycle[_Disturbance](
             generator,
             [self._leave_undisturbed, self._fail_blue, self._fail_green, self._cut_power, self._fail_other_tiers],
         )
 
-    @property
-    def _green(self) -> list[Server]:
-        return self._deployment.clusters[self._deployment.generation + 1]
-
     async def upgrade_cluster(self) -> None:
         """One attempt that should abort, one with a fault at the handoff, then undisturbed ones until it completes."""
-        self._history.log_event(f"starting generation={self._deployment.generation + 1}")
-        async with self._context.require_completion("upgrade", "a successful 'upgrade start'"):
-            await self._repeat_command("start", "--hosts", format_hosts(self._generator.choice((3, 5))))
-        for server in self._deployment.add_cluster(self._deployment.generation + 1):
-            server.start_process()
+        await self._steps.start_green(self._generator.choice((3, 5)))
         for disturbance in (self._aborts.draw_option(), self._disturbances.draw_option()):
             if await self._attempt_handoff(disturbance):
                 break
@@ -52,64 +43,22 @@ class Upgrades:
             async with self._context.require_completion("upgrade", "a completed handoff"):
                 while not await self._attempt_handoff(self._leave_undisturbed):
                     pass
-        await self._retire_blue()
-
-    async def _repeat_command(self, *arguments: str) -> None:
-        while (completed := await self._deployment.run_command("upgrade", *arguments)).returncode != 0:
-            self._history.log_event(f"  upgrade {arguments[0]}: {completed.stdout.strip()}")
-            await asyncio.sleep(1)
-
-    async def _wait_until_ready(self) -> None:
-        await self._context.wait_until_healthy(self._deployment.servers)
-        async with self._context.require_completion("upgrade", "a digest that green has reproduced"):
-            for server in self._green:
-                while not (await server.fetch_status()).get("handoff", {}).get("hasReproducedDigest"):
-                    await asyncio.sleep(0.2)
-
-    async def _post_announcement(self, epoch_count: int) -> float:
-        """Announces through the registry's API, which takes a predictable time. Returns the handoff's time.time()."""
-        last = (await self._context.registry.fetch_last_cluster())["announcement"]
-        cluster_file = self._deployment.read_toml(f"cluster-{self._deployment.generation + 1}.toml")
-        seed = self._deployment.read_secret("administrator", "signing.key")
-        while True:
-            status = await self._deployment.operators[0].fetch_status()
-            epoch = status.get("epoch", 0) + epoch_count
-            body = create_announcement(seed, last["exchangeId"], last["id"] + 1, cluster_file, epoch)
-            response = await self._context.registry.send_request("announcements", body)
-            if response.status == 200:
-                return float(status["execution"]["lastEpochEndTimeMs"] / 1000 + epoch_count * EPOCH_S)
-            self._history.log_event(f"  announcement refused: {response.body}")
-            await asyncio.sleep(1)
+        await self._steps.retire_blue()
 
     async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
-        await self._wait_until_ready()
-        async with self._context.require_completion("upgrade", "an accepted announcement"):
-            # The abort command needs the time to start a JVM.
-            handoff_s = await self._post_announcement(4 if disturbance == self._request_abort else 2)
+        await self._steps.wait_until_ready()
+        # The abort command needs the time to start a JVM.
+        handoff_s = await self._steps.announce_handoff(4 if disturbance == self._request_abort else None)
         start_s = time.monotonic()
         name = "handoff" + disturbance.__name__
         self._history.faults[name] += 1
         self._history.log_event(f"fault {self._history.faults.total()}: {name}")
         async with disturbance(handoff_s):
             await asyncio.sleep(max(0, handoff_s - time.time()) + 0.5)
-        async with self._context.require_completion("P6", "a confirmed or aborted announcement"):
-            while (state := (await self._context.registry.fetch_last_cluster())["state"]) == "PENDING":
-                await asyncio.sleep(0.2)
-        self._history.log_event(f"  announcement state={state}")
-        self._history.counters[f"upgrades_{state.lower()}"] += 1
-        await self._context.wait_for_acknowledgment(f"after an upgrade with state={state}")
+        is_committed = await self._steps.wait_for_outcome()
         if disturbance in (self._leave_undisturbed, self._request_abort, self._stop_green):
-            self._scenarios.check_acknowledgment_gap("P9", start_s, _GAP_LIMIT_S)
-        await check_forged_checkpoints(self._context)
-        return bool(state == "CONFIRMED")
-
-    async def _retire_blue(self) -> None:
-        await self._context.wait_until_healthy(self._green)
-        async with self._context.require_completion("upgrade", "a successful 'upgrade retire'"):
-            await self._repeat_command("retire")
-        await asyncio.gather(*(server.stop_process() for server in self._deployment.operators))
-        del self._deployment.clusters[self._deployment.generation]
-        self._deployment.generation += 1
+            self._scenarios.check_acknowledgment_gap("P9", start_s, GAP_LIMIT_S)
+        return is_committed
 
     async def _wait_for_handoff(self, handoff_s: float) -> None:
         """Returns just before SEAL, between SEAL and COMMIT, or just after."""
@@ -129,7 +78,7 @@ class Upgrades:
         """Green stops so shortly before the handoff that blue may seal and have to time out."""
         fault = self._generator.choice((self._injector.kill_processes, self._injector.pause_processes))
         await asyncio.sleep(handoff_s - time.time() - self._generator.choice((0.04, 0.5)))
-        async with self._injector.inject_fault(fault, self._green):
+        async with self._injector.inject_fault(fault, self._steps.green):
             yield
 
     @contextlib.asynccontextmanager
@@ -144,11 +93,11 @@ class Upgrades:
         return self._fail_minority(handoff_s, self._deployment.operators)
 
     def _fail_green(self, handoff_s: float) -> contextlib.AbstractAsyncContextManager[None]:
-        return self._fail_minority(handoff_s, self._green)
+        return self._fail_minority(handoff_s, self._steps.green)
 
     @contextlib.asynccontextmanager
     async def _cut_power(self, handoff_s: float) -> AsyncIterator[None]:
-        servers = self._generator.choice((self._deployment.operators, self._green, self._deployment.servers))
+        servers = self._generator.choice((self._deployment.operators, self._steps.green, self._deployment.servers))
         await self._wait_for_handoff(handoff_s)
         async with self._injector.inject_fault(self._injector.cut_power, servers):
             yield

@@ -81,6 +81,7 @@ public record OperatorReport(
             long restingOrderCount,
             long checkpointStallMaxNs,
             long lastEpochEndTimeMs,
+            long nextEpochEndTimeMs,
             int divergenceCount,
             List<Integer> disagreeingOperatorIds) {}
 

@@ -115,6 +115,7 @@ final class OperatorReporter {
                 engine.getRestingOrderCount(),
                 engine.getMaxCheckpointStallNs(),
                 replica.getLastEpochEndTimeMs(),
+                replica.getOutlook().getNextEpochEndMs(replica.getOutlook().getTimeMs()),
                 consensus.restorer.getDivergenceCount(),
                 consensus.verifier.listDisagreeingOperators());
     }

@@ -81,8 +81,11 @@ class ClusterFaultTest {
     }
 
     @Test
-    void survivesAKilledLeader() {
+    void survivesAKilledLeaderThatRestartsWithTheCompilerWarmUp() {
         cluster.killNode(leader);
+        cluster.setLauncher(leader, JavaLauncher.forThisBuild().withOptions(List.of("-Dlucerna.warmup=true")));
+        cluster.startNode(leader);
+        cluster.setLauncher(leader, JavaLauncher.forThisBuild());
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.lucerna.exchange.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.fault.ProcessFaults;
 import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
@@ -20,10 +22,10 @@ import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.ClusterRecord;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.Registry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,8 +46,6 @@ import org.junit.jupiter.api.io.TempDir;
 class UpgradeTest {
     private static final long TAKER_FEE_PPM = 500;
     private static final long EPOCH_LENGTH_MS = 2000;
-    /** The limits of a slow network, because the test may run eight operators on two cores. */
-    private static final String SETTINGS = "[operator]\nhandoff_timeout_ms = 500\nhandoff_max_lag_ms = 500\n";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
@@ -57,13 +57,9 @@ class UpgradeTest {
     private List<RecordingTrader> traders = List.of();
 
     @BeforeAll
-    static void startExchange() throws IOException {
+    static void startExchange() {
         exchange = new TestExchange(directory.resolve("exchange"), EPOCH_LENGTH_MS);
-        Files.writeString(
-                exchange.getDeployment().getSettingsFile(),
-                SETTINGS,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
+
         cluster = exchange.start().getCluster();
         upgrade = new Upgrade(cluster);
     }
@@ -127,8 +123,15 @@ class UpgradeTest {
         upgrade.abort();
         assertThat(upgrade.getAnnouncementState(cancelledId)).isEqualTo(ClusterRecord.State.ABORTED);
 
-        long handoffEpoch = readLeaderReport().epoch() + 2;
-        long missedId = upgrade.announce(green, handoffEpoch);
+        UpgradeStatus late = Waits.waitForValue(
+                "an epoch is about to end",
+                TestExchange.TIMEOUT,
+                () -> Optional.of(upgrade.getStatus(green))
+                        .filter(status -> status.epoch() > 0 && status.epochRemainingMs() < EPOCH_LENGTH_MS / 4));
+        Announcement missed = upgrade.announceForEarliestEpoch(green);
+        long handoffEpoch = missed.handoffEpoch();
+        long missedId = missed.id();
+        assertThat(handoffEpoch).isGreaterThan(late.epoch() + 1);
         Waits.waitUntil(
                 "the handoff to an absent cluster is aborted",
                 TestExchange.TIMEOUT,
@@ -142,15 +145,21 @@ class UpgradeTest {
     }
 
     @Test
-    void divergentOperatorIsOutvotedAndHeals() {
+    void divergentLeaderIsOutvotedAndHeals() {
         Node divergent = cluster.waitForLeader();
         cluster.killNode(divergent);
         cluster.setLauncher(divergent, DivergentOperator.createLauncher(1));
         exchange.waitUntilRecovered();
-        // A planned stop hands leadership over, possibly to the divergent operator.
-        cluster.stopNodes(List.of(cluster.waitForLeader()));
-        exchange.waitUntilRecovered();
+        Waits.waitUntil("the divergent operator leads", TestExchange.TIMEOUT, () -> replaceLeaderUnless(divergent));
+
         assertThat(measureTakerFeePpm()).isEqualTo(TAKER_FEE_PPM);
+        long epoch = readLeaderReport().epoch();
+        Registry registry = HttpRegistry.createClient(exchange.getDeployment());
+        Waits.waitUntil(
+                "that very epoch is registered",
+                TestExchange.TIMEOUT,
+                () -> registry.getCheckpoints(epoch - 1, 1).stream()
+                        .anyMatch(certificate -> certificate.checkpoint().epoch() == epoch));
         Waits.waitUntil(
                 "the outvoted operator follows again",
                 TestExchange.TIMEOUT,
@@ -160,6 +169,27 @@ class UpgradeTest {
                         .isPresent());
         assertThat(exchange.getDeployment().getSnapshotDirectory(divergent.getName()))
                 .isDirectoryContaining("glob:**divergence*");
+    }
+
+    /** Returns true if {@code expectedLeader} leads, and otherwise pauses the leader until another one does. */
+    private static boolean replaceLeaderUnless(Node expectedLeader) {
+        Node leader = cluster.waitForLeader();
+        if (leader.equals(expectedLeader)) {
+            return true;
+        }
+        var faults = new ProcessFaults(cluster);
+        faults.pauseNode(leader);
+        try {
+            Waits.waitUntil(
+                    "another operator leads",
+                    TestExchange.TIMEOUT,
+                    () -> exchange.listFollowers(leader).stream()
+                            .flatMap(node -> readReport(node).stream())
+                            .anyMatch(report -> report.role() == OperatorRole.LEADER));
+        } finally {
+            faults.resumeNode(leader);
+        }
+        return false;
     }
 
     /** Runs last, because this release cannot follow the next one. */
@@ -176,14 +206,18 @@ class UpgradeTest {
                 })
                 .upgradeOperators(3, nextRelease, NextRelease.RULES_VERSION);
         assertThat(feesBeforeHandoffPpm).containsOnly(TAKER_FEE_PPM);
-        assertThat(measureTakerFeePpm()).isEqualTo(TAKER_FEE_PPM + NextRelease.TAKER_FEE_INCREASE_PPM);
+        assertThat(measureTakerFeePpm()).isEqualTo(TAKER_FEE_PPM + NextRelease.TAKER_FEE_STEP_PPM);
 
-        waitUntilNothingIsAnnounced();
+        long tradeEpoch = readLeaderReport().epoch() + 1;
+        Waits.waitUntil(
+                "a checkpoint covers that trade",
+                TestExchange.TIMEOUT,
+                () -> readLeaderReport().snapshots().registeredEpoch() >= tradeEpoch);
         Node.listOperators(exchange.getDeployment(), green).forEach(cluster::killNode);
         exchange.waitUntilRecovered();
         assertThat(measureTakerFeePpm())
-                .as("after a restore from a snapshot in the new format")
-                .isEqualTo(TAKER_FEE_PPM + NextRelease.TAKER_FEE_INCREASE_PPM);
+                .as("after a restore from a snapshot with the new field")
+                .isEqualTo(TAKER_FEE_PPM + 2 * NextRelease.TAKER_FEE_STEP_PPM);
     }
 
     /** Trades above the traders' bids, and returns the taker's fee as a share of the notional. */

@@ -24,10 +24,17 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The administrator's steps of an upgrade. Each blocks until it is done, and throws {@link UserInputException} if refused. */
 public final class Upgrade {
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LOGGING_TIMEOUT = Duration.ofSeconds(60);
+
+    /** The time in which an announcement normally reaches the old cluster's log through the registry. */
+    private static final long ANNOUNCEMENT_LEAD_MS = 1000;
+
+    private static final int MAX_ANNOUNCEMENT_COUNT = 4;
 
     private final LocalCluster cluster;
     private final Deployment deployment;
@@ -116,6 +123,44 @@ public final class Upgrade {
             throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
         }
         return announcement.id();
+    }
+
+    /**
+     * Announces the handoff for the first epoch that the old cluster can learn of before it begins, and waits until that
+     * cluster has logged it. If it was late all the same, it is repeated for a later epoch.
+     */
+    public Announcement announceForEarliestEpoch(int generation) {
+        for (int count = 0; count < MAX_ANNOUNCEMENT_COUNT; count++) {
+            UpgradeStatus status =
+                    waitForStatus(generation, "the old cluster has a leader", latest -> latest.epoch() > 0);
+            long handoffEpoch =
+                    status.epoch() + (1L << count) + (status.epochRemainingMs() < ANNOUNCEMENT_LEAD_MS ? 1 : 0);
+            long id = announce(generation, handoffEpoch);
+            UpgradeStatus decided = waitForStatus(
+                    generation,
+                    "the old cluster has logged announcementId=" + id,
+                    latest -> latest.isHandedOff()
+                            || isPendingBefore(latest, handoffEpoch)
+                            || getAnnouncementState(id) == ClusterRecord.State.ABORTED);
+            if (decided.isHandedOff() || decided.epoch() < handoffEpoch) {
+                return readHistory().findAnnouncement(id).orElseThrow().announcement();
+            }
+        }
+        throw new UserInputException("announcementCount=" + MAX_ANNOUNCEMENT_COUNT + " were aborted: "
+                + getStatus(generation).describe());
+    }
+
+    private static boolean isPendingBefore(UpgradeStatus status, long handoffEpoch) {
+        return status.stage() == UpgradeStatus.Stage.ANNOUNCED
+                && status.handoffEpoch() == handoffEpoch
+                && status.epoch() < handoffEpoch;
+    }
+
+    private UpgradeStatus waitForStatus(int generation, String description, Predicate<UpgradeStatus> condition) {
+        return Waits.waitForValue(
+                description,
+                LOGGING_TIMEOUT,
+                () -> Optional.of(getStatus(generation)).filter(condition));
     }
 
     /** Returns the announcement that the registry has neither confirmed by a checkpoint nor voided. */

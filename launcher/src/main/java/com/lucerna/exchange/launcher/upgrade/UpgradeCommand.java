@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.upgrade;
 
+import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
@@ -89,7 +90,7 @@ public final class UpgradeCommand implements Subcommand {
             @Option(
                             names = "--epoch",
                             paramLabel = "H",
-                            description = "The new cluster's first epoch. Default: the next.")
+                            description = "The new cluster's first epoch. Default: the earliest that is safe.")
                     @Nullable
                     Long epoch,
             @Option(
@@ -101,13 +102,19 @@ public final class UpgradeCommand implements Subcommand {
         if (!status.isReadyForAnnouncement() && !isForced) {
             throw new UserInputException("the new cluster is not ready for an announcement: " + status.describe());
         }
-        long handoffEpoch = epoch == null ? status.epoch() + 1 : epoch;
-        if (status.epoch() == 0 || handoffEpoch <= status.epoch()) {
-            throw new UserInputException("epoch=" + handoffEpoch + " has begun, or the old cluster has no leader");
+        if (epoch == null) {
+            Announcement announcement = upgrade.announceForEarliestEpoch(status.newGeneration());
+            printAnnouncement(announcement.id(), status.newGeneration(), announcement.handoffEpoch());
+        } else if (status.epoch() == 0 || epoch <= status.epoch()) {
+            throw new UserInputException("epoch=" + epoch + " has begun, or the old cluster has no leader");
+        } else {
+            printAnnouncement(upgrade.announce(status.newGeneration(), epoch), status.newGeneration(), epoch);
         }
-        long announcementId = upgrade.announce(status.newGeneration(), handoffEpoch);
-        System.out.println("Announcement " + announcementId + ": generation " + status.newGeneration()
-                + " takes over when epoch " + (handoffEpoch - 1) + " ends.");
+    }
+
+    private static void printAnnouncement(long announcementId, int generation, long handoffEpoch) {
+        System.out.println("Announcement " + announcementId + ": generation " + generation + " takes over when epoch "
+                + (handoffEpoch - 1) + " ends.");
     }
 
     @Command(name = "abort", description = "Ask the old cluster to cancel the announced handoff.")

@@ -51,12 +51,12 @@ public final class UpgradeRun {
     }
 
     private boolean attemptHandoff(int generation) {
-        UpgradeStatus ready = waitForStatus(
+        waitForStatus(
                 generation,
                 status -> status.isReadyForAnnouncement()
                         && status.epoch() > 0
                         && upgrade.findPendingAnnouncement().isEmpty());
-        long announcementId = upgrade.announce(generation, ready.epoch() + 1);
+        long announcementId = upgrade.announceForEarliestEpoch(generation).id();
         return waitForStatus(
                         generation,
                         status -> status.isHandedOff()

@@ -11,6 +11,7 @@ import java.util.Optional;
  * The progress of the upgrade to one cluster.
  *
  * @param epoch the epoch in progress on the old cluster; 0 if none of its operators answers
+ * @param epochRemainingMs the log time until that epoch is scheduled to end
  * @param handoffEpoch the first epoch of the new cluster, once announced; otherwise 0
  * @param lagMs how far the new cluster's leader is behind, in log time; -1 if unknown
  * @param catchUpEstimateS the time until that lag is gone at the present rates; -1 if unknown or never
@@ -21,6 +22,7 @@ public record UpgradeStatus(
         int newGeneration,
         Stage stage,
         long epoch,
+        long epochRemainingMs,
         long handoffEpoch,
         long lagMs,
         long replayedPerSecond,
@@ -72,6 +74,10 @@ public record UpgradeStatus(
                 candidate.generation(),
                 stage,
                 blueLeader.map(OperatorReport::epoch).orElse(0L),
+                blueLeader
+                        .map(OperatorReport::execution)
+                        .map(state -> state.nextEpochEndTimeMs() - state.timeMs())
+                        .orElse(0L),
                 handoff.map(OperatorReport.Handoff::handoffEpoch).orElse(0L),
                 lagMs,
                 replayRate,

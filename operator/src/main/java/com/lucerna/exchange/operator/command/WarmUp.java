@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.jar.JarFile;
 import java.util.zip.ZipEntry;
@@ -22,6 +23,9 @@ final class WarmUp {
             List.of("operator/", "consensus/", "engine/", "protocol/", "storage/", "transport/");
     private static final String CLASS_SUFFIX = ".class";
 
+    /** The cluster lacks this operator's vote meanwhile, so on busy cores the warm-up continues in the background. */
+    private static final Duration MAX_COMPILER_WAIT = Duration.ofSeconds(3);
+
     private WarmUp() {}
 
     /** Does nothing with {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency. */
@@ -30,7 +34,15 @@ final class WarmUp {
             return;
         }
         loadClasses();
-        Engines.warmUpCompiler();
+        try {
+            Thread.ofPlatform()
+                    .name("compiler-warm-up")
+                    .daemon()
+                    .start(Engines::warmUpCompiler)
+                    .join(MAX_COMPILER_WAIT);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private static void loadClasses() {

@@ -49,7 +49,7 @@ class RollbackTest {
         assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
             Upgrade upgrade = startUpgrade(simulation);
             upgrade.announce();
-            upgrade.runToStep(Step.ANNOUNCED);
+            upgrade.runToStep(Step.BLUE_SEALED);
             BareMajority blue = BareMajority.createIn(upgrade.blue);
             Runnable connectGateways =
                     simulation.injector.partitionHosts(upgrade.green.listHosts(), listHosts(simulation.gateways));

@@ -1,0 +1,234 @@
+"""One upgrade for each fault and each step of the handoff, with the acknowledgment gap of each."""
+
+import asyncio
+import contextlib
+import struct
+import time
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from typing import Literal, get_args
+
+from audit.client.connection import Connection
+from audit.client.protocol import LoginStatus
+from audit.cluster.deployment import MAX_GENERATION
+from audit.cluster.server import Server
+from audit.context import Context
+from audit.faults.primitives import Fault, list_links
+from audit.faults.scenarios import Scenarios
+from audit.faults.upgrade_steps import UpgradeSteps
+from audit.faults.upgrades import GAP_LIMIT_S
+from audit.load.population import GUARD_ACCOUNT
+
+Step = Literal["announced", "boundary", "blue_sealed", "green_sealed", "reported", "blue_committed", "green_active"]
+
+# Each step then lasts long enough for a fault to hit it. The gaps include this delay several times.
+_SYNC_DELAY_US = 25_000
+# Keeps COMMIT in blue while green's report has arrived.
+_COMMIT_DELAY_US = 150_000
+_FAULT_DURATION_S = 3
+# The header of an AbortRequest on the order port: block length, template, schema and version.
+_ABORT_REQUEST_HEADER = bytes((8, 178, 4, 1))
+
+
+@dataclass(frozen=True)
+class HandoffCase:
+    fault: str
+    step: Step
+    # None if either outcome is right.
+    should_commit: bool | None = None
+    # The active cluster loses its majority, so only the repair ends the gap.
+    stops_trading: bool = False
+
+    @property
+    def name(self) -> str:
+        return f"{self.fault}/{self.step}"
+
+
+_CASES = [
+    *[HandoffCase("none", "boundary", True)] * 3,
+    HandoffCase("kill_green", "announced", False),
+    HandoffCase("slow_green", "announced", False),
+    HandoffCase("diverge_green", "announced", False),
+    HandoffCase("kill_green", "blue_sealed", False),
+    HandoffCase("partition_clusters", "boundary", False),
+    HandoffCase("partition_clusters", "blue_sealed", False),
+    HandoffCase("kill_registry", "announced", True),
+    HandoffCase("cancel", "boundary"),
+    HandoffCase("cancel", "blue_sealed", False),
+    HandoffCase("cancel", "green_sealed"),
+    HandoffCase("cancel", "reported", True),
+    HandoffCase("partition_clusters", "reported", True, stops_trading=True),
+    HandoffCase("kill_green", "reported", True, stops_trading=True),
+    HandoffCase("kill_green", "green_active", True, stops_trading=True),
+    *(
+        HandoffCase(f"{action}_{cluster}_leader", step)
+        for action in ("kill", "pause")
+        for cluster in ("blue", "green")
+        for step in get_args(Step)
+    ),
+]
+
+
+def split_handoff_cases(pattern: str) -> list[list[HandoffCase]]:
+    """Returns the cases whose name contains pattern, in groups that fit the ports of one deployment."""
+    cases, group_size = [case for case in _CASES if pattern in case.name], MAX_GENERATION - 1
+    return [cases[index : index + group_size] for index in range(0, len(cases), group_size)]
+
+
+class HandoffMatrix:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._deployment = context.deployment
+        self._history = context.history
+        self._scenarios = Scenarios(context, context.create_generator("faults"))
+        self._injector = self._scenarios.injector
+        self._steps = UpgradeSteps(context)
+
+    async def run_cases(self, cases: list[HandoffCase]) -> None:
+        """After an abort, a second attempt with the same new cluster must succeed."""
+        for case in cases:
+            await self._steps.start_green(3)
+            if not await self._attempt_handoff(case):
+                await self._attempt_handoff(HandoffCase("none", "boundary", True))
+            if self._history.violations:
+                return
+            if case is cases[-1]:
+                await self._check_restarted_blue()
+            await self._steps.retire_blue()
+
+    async def _attempt_handoff(self, case: HandoffCase) -> bool:
+        await self._steps.wait_until_ready()
+        self._history.faults[case.name] += 1
+        self._history.log_event(f"fault {self._history.faults.total()}: {case.name}")
+        start_s = time.monotonic()
+        # A divergent build needs the time to start and to import a fill.
+        handoff_s = await self._steps.announce_handoff(5 if case.fault == "diverge_green" else None)
+        async with contextlib.AsyncExitStack() as stack:
+            fault = await self._prepare_fault(case.fault, stack)
+            await self._wait_for_step(case.step, handoff_s)
+            async with fault:
+                if case.step != "announced":
+                    self._set_sync_delay([*self._deployment.operators, *self._steps.green], 0)
+                if case.stops_trading:
+                    await self._scenarios.check_outage("P6", _FAULT_DURATION_S)
+                else:
+                    await asyncio.sleep(max(0, handoff_s - time.time()) + _FAULT_DURATION_S)
+        is_committed = await self._steps.wait_for_outcome()
+        if case.should_commit is not None:
+            self._history.check_equal("upgrade", f"is_committed of case={case.name}", is_committed, case.should_commit)
+        limit_s = float("inf") if case.stops_trading else GAP_LIMIT_S
+        gap_s = self._scenarios.check_acknowledgment_gap("P9", start_s, limit_s)
+        self._history.measurements.append(f"case={case.name} is_committed={is_committed} gap_ms={gap_s * 1000:.0f}")
+        return is_committed
+
+    @staticmethod
+    def _set_sync_delay(servers: list[Server], delay_us: int) -> None:
+        for server in servers:
+            server.machine.set_control("sync_delay_us", delay_us)
+
+    async def _wait_for_step(self, step: Step, handoff_s: float) -> None:
+        if step == "announced":
+            return
+        blue, green = self._deployment.operators, self._steps.green
+        announcement_id = (await self._context.registry.fetch_last_cluster())["announcement"]["id"]
+        await asyncio.sleep(handoff_s - time.time() - 0.4)
+        if step == "boundary":
+            await asyncio.sleep(handoff_s - time.time() - 0.005)
+            return
+        self._set_sync_delay([*blue, *green], _SYNC_DELAY_US)
+        servers = blue if step in ("blue_sealed", "blue_committed") else green
+        kind = "COMMIT" if step in ("blue_committed", "green_active") else "SEAL"
+        if step == "reported":
+            await self._wait_for_entry(blue, "SEAL", announcement_id)
+            self._set_sync_delay(blue, _COMMIT_DELAY_US)
+        await self._wait_for_entry(servers, kind, announcement_id)
+        if step == "reported":
+            await asyncio.sleep(_COMMIT_DELAY_US / 2e6)
+
+    async def _wait_for_entry(self, servers: list[Server], kind: str, announcement_id: int) -> None:
+        """Follows the servers' logs, because their status is up to 100 ms old."""
+        line = f"Committed {kind} of announcementId={announcement_id} ".encode()
+        async with self._context.require_completion("upgrade", f"a committed entry of kind={kind}"):
+            while not any(line in server.log_path.read_bytes() for server in servers):
+                await asyncio.sleep(0.001)
+
+    async def _prepare_fault(self, name: str, stack: contextlib.AsyncExitStack) -> AbstractAsyncContextManager[None]:
+        """Does beforehand whatever takes time, so that entering the result starts the fault at once."""
+        blue, green, injector = self._deployment.operators, self._steps.green, self._injector
+        match name.split("_"):
+            case [action, cluster, "leader"]:
+                operators = await self._scenarios.order_operators(blue if cluster == "blue" else green, True)
+                fault: Fault = injector.kill_processes if action == "kill" else injector.pause_processes
+                return fault(operators[:1])
+            case ["kill", target]:
+                return injector.kill_processes(green if target == "green" else [self._deployment.registry])
+            case ["slow", "green"]:
+                return injector.delay_syncs(green, 600_000)
+            case ["diverge", "green"]:
+                return self._run_divergent_build(green)
+            case ["partition", "clusters"]:
+                return injector.block_links(list_links(blue, green))
+            case ["cancel"]:
+                return await self._prepare_cancellation(stack)
+        return contextlib.nullcontext()
+
+    @contextlib.asynccontextmanager
+    async def _run_divergent_build(self, servers: list[Server]) -> AsyncIterator[None]:
+        commands = [server.command for server in servers]
+        async with self._injector.kill_processes(servers):
+            for server in servers:
+                server.command = self._deployment.create_divergent_command(server)
+        yield
+        statuses = [await server.fetch_status() for server in servers]
+        if not any(status and status["execution"]["divergenceCount"] for status in statuses):
+            self._history.report_violation("upgrade", "no operator of the divergent build reports a divergence")
+        async with self._injector.kill_processes(servers):
+            for server, command in zip(servers, commands, strict=True):
+                server.command = command
+
+    async def _prepare_cancellation(self, stack: contextlib.AsyncExitStack) -> AbstractAsyncContextManager[None]:
+        """Sends what `upgrade abort` sends, whose own start takes too long to aim at a step."""
+        announcement_id = (await self._context.registry.fetch_last_cluster())["announcement"]["id"]
+        tls, connections = self._deployment.create_tls_context("administrator"), []
+        for server in self._deployment.operators:
+            connection = Connection(*await asyncio.open_connection("127.0.0.1", server.ports[1], ssl=tls))
+            connections.append(stack.enter_context(contextlib.closing(connection)))
+
+        @contextlib.asynccontextmanager
+        async def send_requests() -> AsyncIterator[None]:
+            for connection in connections:
+                connection.send_message(_ABORT_REQUEST_HEADER + struct.pack("<q", announcement_id))
+            yield
+
+        return send_requests()
+
+    async def _check_restarted_blue(self) -> None:
+        """Gateways that have forgotten green and reach only the restarted blue must get no login, which precedes every
+        request and read."""
+        blue, gateways, injector = self._deployment.operators, self._deployment.gateways, self._injector
+        async with injector.block_links(
+            list_links([*blue, *gateways], [*self._steps.green, self._deployment.registry])
+        ):
+            async with injector.kill_processes(blue), injector.wipe_disks(gateways):
+                pass
+            async with self._context.require_completion("P6", "a retired cluster that gateways reach"):
+                for server in blue:
+                    while (status := await server.fetch_status()).get("role") != "RETIRED" or not status[
+                        "connectedShardCount"
+                    ]:
+                        await asyncio.sleep(0.1)
+            with contextlib.closing(await self._open_gateway()) as connection:
+                reply = await connection.log_in(GUARD_ACCOUNT, self._deployment.derive_api_secret(GUARD_ACCOUNT), 0)
+            self._history.check_equal(
+                "P6", "a login through the retired cluster", reply.status, LoginStatus.UNAVAILABLE
+            )
+            await self._scenarios.check_outage("P6", 1)
+        await self._context.wait_for_acknowledgment("after the retired cluster was restarted")
+
+    async def _open_gateway(self) -> Connection:
+        async with self._context.require_completion("P8", "a connection to a gateway"):
+            while True:
+                with contextlib.suppress(OSError):
+                    return await self._context.open_connection()
+                await asyncio.sleep(0.1)

@@ -1,0 +1,76 @@
+"""The administrator's steps of an upgrade, by the procedure for separate hosts."""
+
+import asyncio
+
+from audit.checks.settlement import check_forged_checkpoints
+from audit.cluster.deployment import EPOCH_S, format_hosts
+from audit.cluster.server import Server
+from audit.context import Context
+
+
+class UpgradeSteps:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._deployment = context.deployment
+        self._history = context.history
+
+    @property
+    def green(self) -> list[Server]:
+        return self._deployment.clusters[self._deployment.generation + 1]
+
+    async def _repeat_command(self, *arguments: str) -> None:
+        async with self._context.require_completion("upgrade", f"a successful 'upgrade {arguments[0]}'"):
+            while (completed := await self._deployment.run_command("upgrade", *arguments)).returncode != 0:
+                self._history.log_event(f"  upgrade {arguments[0]}: {completed.stdout.strip()}")
+                await asyncio.sleep(1)
+
+    async def start_green(self, operator_count: int) -> None:
+        self._history.log_event(f"starting generation={self._deployment.generation + 1}")
+        await self._repeat_command("start", "--hosts", format_hosts(operator_count))
+        for server in self._deployment.add_cluster(self._deployment.generation + 1):
+            server.start_process()
+
+    async def wait_until_ready(self) -> None:
+        await self._context.wait_until_healthy(self._deployment.servers)
+        async with self._context.require_completion("upgrade", "a digest that green has reproduced"):
+            for server in self.green:
+                while not (await server.fetch_status()).get("handoff", {}).get("hasReproducedDigest"):
+                    await asyncio.sleep(0.2)
+
+    async def announce_handoff(self, epoch_count: int | None = None) -> float:
+        """Announces the earliest epoch, or one that is epoch_count ahead. Returns the handoff's time.time()."""
+        operator = self._deployment.operators[0]
+        if epoch_count is None:
+            await self._repeat_command("announce")
+        else:
+            async with self._context.require_completion("upgrade", "an accepted announcement"):
+                while True:
+                    epoch = (await operator.fetch_status()).get("epoch", 0) + epoch_count
+                    completed = await self._deployment.run_command("upgrade", "announce", "--force", f"--epoch={epoch}")
+                    if completed.returncode == 0:
+                        break
+        handoff_epoch = (await self._context.registry.fetch_last_cluster())["announcement"]["handoffEpoch"]
+        status = await operator.fetch_status()
+        return float(status["execution"]["nextEpochEndTimeMs"] / 1000 + (handoff_epoch - 1 - status["epoch"]) * EPOCH_S)
+
+    async def wait_for_outcome(self) -> bool:
+        """Returns whether green took over, once the registry knows and trading has resumed."""
+        async with self._context.require_completion("P6", "a confirmed or aborted announcement"):
+            while (state := (await self._context.registry.fetch_last_cluster())["state"]) == "PENDING":
+                await asyncio.sleep(0.2)
+        self._history.log_event(f"  announcement state={state}")
+        self._history.counters[f"upgrades_{state.lower()}"] += 1
+        await self._context.wait_for_acknowledgment(f"after an upgrade with state={state}")
+        inactive = self._deployment.operators if state == "CONFIRMED" else self.green
+        for server in inactive:
+            if (await server.fetch_status()).get("role") == "LEADER":
+                self._history.report_violation("P6", f"server={server.name} takes orders although state={state}")
+        await check_forged_checkpoints(self._context)
+        return bool(state == "CONFIRMED")
+
+    async def retire_blue(self) -> None:
+        await self._context.wait_until_healthy(self.green)
+        await self._repeat_command("retire")
+        await asyncio.gather(*(server.stop_process() for server in self._deployment.operators))
+        del self._deployment.clusters[self._deployment.generation]
+        self._deployment.generation += 1
