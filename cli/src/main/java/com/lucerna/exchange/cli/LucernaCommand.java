@@ -3,6 +3,7 @@ package com.lucerna.exchange.cli;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,18 +20,29 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT)
 public final class LucernaCommand implements IVersionProvider {
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
+        return createCommandLine("");
+    }
+
+    /** Models only the subcommand {@code name} if there is one, because modelling all takes a third of a short command. */
+    private static CommandLine createCommandLine(String name) {
+        List<ServiceLoader.Provider<Subcommand>> all = ServiceLoader.load(Subcommand.class).stream()
+                .sorted(Comparator.comparing(LucernaCommand::getName))
+                .toList();
+        List<ServiceLoader.Provider<Subcommand>> named =
+                all.stream().filter(provider -> getName(provider).equals(name)).toList();
         var commandLine = new CommandLine(new LucernaCommand());
-        ServiceLoader.load(Subcommand.class).stream()
-                .map(provider -> new CommandLine(provider.get()))
-                .sorted(Comparator.comparing(CommandLine::getCommandName))
-                .forEach(commandLine::addSubcommand);
+        (named.isEmpty() ? all : named).forEach(provider -> commandLine.addSubcommand(provider.get()));
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(LucernaCommand::reportFailure);
+    }
+
+    private static String getName(ServiceLoader.Provider<Subcommand> provider) {
+        return provider.type().getAnnotation(Command.class).name();
     }
 
     private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult)

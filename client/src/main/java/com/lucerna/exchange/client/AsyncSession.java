@@ -107,16 +107,22 @@ public final class AsyncSession {
 
     /** Reads every open order of the account, page by page; {@code marketId} 0 means all markets. */
     public CompletableFuture<List<OrderState>> readOpenOrders(int marketId) {
-        return readOrderPages(marketId, new byte[0], new ArrayList<>());
+        return readOpenOrders(marketId, Integer.MAX_VALUE);
     }
 
-    private CompletableFuture<List<OrderState>> readOrderPages(int marketId, byte[] cursor, List<OrderState> orders) {
+    /** As {@link #readOpenOrders(int)}, but reads no further page once it has more than {@code maxCount} orders. */
+    public CompletableFuture<List<OrderState>> readOpenOrders(int marketId, int maxCount) {
+        return readOrderPages(marketId, maxCount, new byte[0], new ArrayList<>());
+    }
+
+    private CompletableFuture<List<OrderState>> readOrderPages(
+            int marketId, int maxCount, byte[] cursor, List<OrderState> orders) {
         return read(
                         Queries.encodeOrdersQuery(marketId, Queries.MAX_PAGE_SIZE, cursor),
                         (buffer, offset) -> OrderState.decodePage(buffer, offset, orders))
-                .thenCompose(nextCursor -> nextCursor.length == 0
+                .thenCompose(nextCursor -> nextCursor.length == 0 || orders.size() > maxCount
                         ? CompletableFuture.completedFuture(orders)
-                        : readOrderPages(marketId, nextCursor, orders));
+                        : readOrderPages(marketId, maxCount, nextCursor, orders));
     }
 
     /** Reads the order {@code orderId}, or if that is 0, the one with {@code clientOrderId}. */

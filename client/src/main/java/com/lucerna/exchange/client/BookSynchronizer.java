@@ -92,9 +92,14 @@ final class BookSynchronizer {
             return;
         }
         attempt.lastPageSequence = Math.max(attempt.lastPageSequence, page.sequence());
-        byte[] nextCursor = attempt.book.addPage(page);
+        byte[] nextCursor = OrderBookReplica.peekNextCursor(page);
         if (nextCursor.length > 0) {
+            // The next page is on its way while this one is stored.
             readPage(attempt, nextCursor);
+            session.getSession().flush();
+        }
+        attempt.book.addPage(page);
+        if (nextCursor.length > 0) {
             return;
         }
         attempt.hasAllPages = true;

@@ -32,13 +32,21 @@ public final class OrderBookReplica {
 
     /** Adds the orders of a {@code BookReply}, and returns the next cursor, empty at the end. */
     public byte[] addPage(BookReplyDecoder page) {
+        byte[] nextCursor = peekNextCursor(page);
         sequence = sequence == 0 ? page.sequence() : sequence;
         for (BookReplyDecoder.OrdersDecoder order : page.orders()) {
             putOrder(new RestingOrder(
                     order.orderId(), order.side(), order.priceTicks(), order.remainingLots(), order.priority()));
         }
+        return nextCursor;
+    }
+
+    /** Returns the cursor that follows the orders, and leaves {@code page} at its start. */
+    static byte[] peekNextCursor(BookReplyDecoder page) {
+        page.orders().forEach(_ -> {});
         byte[] cursor = new byte[page.cursorLength()];
         page.getCursor(cursor, 0, cursor.length);
+        page.sbeRewind();
         return cursor;
     }
 

@@ -26,6 +26,9 @@ final class OrderEndpoints {
     private static final int MAX_BATCH_LENGTH = 100;
     private static final int SIGNATURE_PREFIX_LENGTH = 28;
 
+    /** The reply is built in memory, at about 350 bytes an order. */
+    private static final int MAX_LISTED_ORDERS = 10_000;
+
     private final MarketCatalog catalog;
 
     OrderEndpoints(MarketCatalog catalog) {
@@ -187,7 +190,8 @@ final class OrderEndpoints {
             throw new ApiException(ApiException.TOO_MANY_REQUESTS, "Too many openOrders calls are pending.");
         }
         return account.session
-                .readOpenOrders(marketId)
+                .readOpenOrders(marketId, MAX_LISTED_ORDERS)
+                .thenApply(OrderEndpoints::checkListLength)
                 .thenCompose(orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
                         .thenCompose(_ -> {
                             Map<Integer, Market> markets = catalog.getMarketsById();
@@ -197,6 +201,16 @@ final class OrderEndpoints {
                                             order, requireNonNull(markets.get(order.marketId())), nowMs))));
                         }))
                 .whenComplete((_, _) -> account.listPermits.release());
+    }
+
+    private static List<OrderState> checkListLength(List<OrderState> orders) {
+        if (orders.size() > MAX_LISTED_ORDERS) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER,
+                    "More than " + MAX_LISTED_ORDERS
+                            + " orders are open; name a symbol, or read them over the binary protocol.");
+        }
+        return orders;
     }
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {

@@ -5,12 +5,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Rows of text in aligned columns. */
 final class TextTable {
+    private static final int COLUMN_GAP = 2;
+
     private final List<List<String>> rows = new ArrayList<>();
 
     TextTable(String... headings) {
@@ -24,14 +24,21 @@ final class TextTable {
     }
 
     void print(PrintWriter output) {
-        String format = IntStream.range(0, rows.getFirst().size())
+        int[] widths = IntStream.range(0, rows.getFirst().size())
                 .map(column -> rows.stream()
                         .mapToInt(row -> row.get(column).length())
                         .max()
                         .orElseThrow())
-                .mapToObj(width -> "%-" + width + "s")
-                .collect(Collectors.joining("  "));
-        rows.forEach(row ->
-                output.println(String.format(Locale.ROOT, format, row.toArray()).stripTrailing()));
+                .toArray();
+        for (List<String> row : rows) {
+            var line = new StringBuilder();
+            for (int column = 0; column < widths.length; column++) {
+                line.append(row.get(column))
+                        .repeat(' ', widths[column] - row.get(column).length() + COLUMN_GAP);
+            }
+            // println would flush each row.
+            output.print(line.toString().stripTrailing() + "\n");
+        }
+        output.flush();
     }
 }

@@ -43,6 +43,16 @@ final class BenchTest {
     }
 
     @Test
+    void timesEachCallThroughEachInterface() {
+        runCommand("bench", "calls", "--orders=2500", "--accounts=3", "--duration-ms=0");
+
+        assertThat(output.toString())
+                .containsPattern("SDK +book snapshot +1 ")
+                .containsPattern("REST +open orders +1 ")
+                .containsPattern("CLI +claim +1 ");
+    }
+
+    @Test
     void tradesInDemoAndRemovesItsFiles() {
         runCommand("demo", "--duration=4", "--rate=300", "--work-dir=" + directory);
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.Side;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The order and the limits of web calls. The acceptance tests cover the calls themselves, through CCXT. */
 @Timeout(120)
@@ -147,6 +152,28 @@ final class WebApiTest {
 
         assertThat(second.openStream().closeReason).isNotDone();
         assertThat(streams.getLast().closeReason).isNotDone();
+    }
+
+    @Test
+    void listsNoMoreOrdersThanItCanHoldInMemory() throws Exception {
+        ApiKey key = createKey();
+        exchange.administer(new AdminCommands().setAccount(key.keyId(), 20_000, 1_000_000));
+        try (ExchangeClient trader = DeploymentClients.connectClient(exchange.getDeployment(), key.keyId(), 0)) {
+            var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS - 1, 1);
+            for (int frame = 0; frame < 50; frame++) {
+                var commands = new Commands();
+                IntStream.range(0, 200).forEach(_ -> commands.placeOrder(order));
+                trader.submit(commands).getLast().join();
+            }
+            assertThat(JsonMapper.shared()
+                            .readTree(
+                                    first.getSigned("/fapi/v1/openOrders", key).body()))
+                    .hasSize(10_000);
+
+            trader.placeOrder(order);
+
+            assertThat(first.getSigned("/fapi/v1/openOrders", key).body()).contains("More than 10000 orders");
+        }
     }
 
     @Test

@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
             WorkerCommand.class,
             ControlCommand.class,
             MergeCommand.class,
+            CallsCommand.class,
             EchoCommand.class,
             EchoServerCommand.class
         })

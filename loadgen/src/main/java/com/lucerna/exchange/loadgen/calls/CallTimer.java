@@ -1,0 +1,172 @@
+package com.lucerna.exchange.loadgen.calls;
+
+import static com.lucerna.exchange.loadgen.calls.CallsExchange.MARKET_ID;
+import static com.lucerna.exchange.loadgen.calls.CallsExchange.SYMBOL;
+import static com.lucerna.exchange.loadgen.calls.CallsExchange.TRADER_ID;
+
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.Depth;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.loadgen.result.Histograms;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** Times each kind of call, one call at a time on an idle exchange, and prints a row for each. */
+public final class CallTimer {
+    private static final int MAX_CALL_COUNT = 200;
+    private static final int DEPTH_LEVEL_COUNT = 1_000;
+    private static final String ROW_FORMAT = "%-9s %-14s %6s %12s %12s";
+
+    private final CallsExchange exchange;
+    private final Deployment deployment;
+    private final Duration duration;
+    private final Consumer<String> printer;
+
+    /** Each kind of call is repeated for {@code duration}, but at least once and at most 200 times. */
+    public CallTimer(CallsExchange exchange, Duration duration, Consumer<String> printer) {
+        this.exchange = exchange;
+        this.deployment = exchange.deployment;
+        this.duration = duration;
+        this.printer = printer;
+    }
+
+    public void timeAllCalls() throws IOException {
+        printer.accept(ROW_FORMAT.formatted("interface", "call", "count", "median_ms", "max_ms"));
+        timeSessionCalls();
+        timeRestCalls();
+        timeRegistryCalls();
+        String key = "--key=" + TRADER_ID;
+        String account = "--account=" + exchange.getLastAccountId();
+        timeCall("CLI", "account", _ -> exchange.runCommand("account", key));
+        timeCall("CLI", "open orders", _ -> exchange.runCommand("order", "list", key));
+        timeCall("CLI", "depth", _ -> exchange.runCommand("book", SYMBOL, "--levels=" + DEPTH_LEVEL_COUNT, key));
+        timeCall("CLI", "proof", _ -> exchange.runCommand("proof", account));
+        timeCall("CLI", "claim", _ -> exchange.runCommand("claim", account));
+    }
+
+    private void timeSessionCalls() {
+        timeCall(
+                "SDK",
+                "login",
+                _ -> DeploymentClients.connectClient(deployment, TRADER_ID, 0).close());
+        try (ExchangeClient client = DeploymentClients.connectClient(deployment, TRADER_ID, 0)) {
+            timeCall("SDK", "account", _ -> client.getAccount());
+            timeCall(
+                    "SDK",
+                    "open orders",
+                    _ -> checkOrderCount(client.getOpenOrders(0).size()));
+            timeCall("SDK", "depth", _ -> client.getDepth(MARKET_ID, DEPTH_LEVEL_COUNT));
+            timeCall("SDK", "book snapshot", _ -> {
+                var lotCount = new CompletableFuture<Long>();
+                client.watchBook(MARKET_ID, book -> lotCount.complete(countLots(book.getDepth(Integer.MAX_VALUE))));
+                checkOrderCount(lotCount.join());
+            });
+        }
+    }
+
+    private static long countLots(Depth depth) {
+        return Stream.concat(depth.bids().stream(), depth.asks().stream())
+                .mapToLong(Depth.Level::lots)
+                .sum();
+    }
+
+    private void checkOrderCount(long orderCount) {
+        if (orderCount != exchange.orderCount) {
+            throw new UserInputException("a read has orderCount=" + orderCount + ", expected=" + exchange.orderCount);
+        }
+    }
+
+    private void timeRestCalls() throws IOException {
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(deployment.getAuthorityCertificateFile().toFile())
+                .build();
+        ApiKey key = DeploymentClients.deriveApiKey(deployment, TRADER_ID);
+        try (HttpClient client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(tls.context())
+                .build()) {
+            timeCall("REST", "account", _ -> sendRequest(client, key, "v3/account"));
+            if (requestStatus(client, key, "v1/openOrders") == HttpURLConnection.HTTP_BAD_REQUEST) {
+                printer.accept(ROW_FORMAT.formatted("REST", "open orders", 0, "too many", ""));
+            } else {
+                timeCall("REST", "open orders", _ -> sendRequest(client, key, "v1/openOrders"));
+            }
+            timeCall("REST", "depth", _ -> sendRequest(client, key, "v1/depth"));
+        }
+    }
+
+    private void sendRequest(HttpClient client, ApiKey key, String path) {
+        int status = requestStatus(client, key, path);
+        if (status != HttpURLConnection.HTTP_OK) {
+            throw new UserInputException("path=" + path + " was answered with status=" + status);
+        }
+    }
+
+    private int requestStatus(HttpClient client, ApiKey key, String path) {
+        var gateway = deployment.exchange().getGateway(0);
+        String query = "symbol=" + SYMBOL + "&timestamp=" + System.currentTimeMillis();
+        URI uri = URI.create("https://" + gateway.host() + ":" + gateway.webPort() + "/fapi/" + path + "?" + query
+                + "&signature=" + HexFormat.of().formatHex(key.sign(query.getBytes(StandardCharsets.US_ASCII))));
+        return client.sendAsync(
+                        HttpRequest.newBuilder(uri)
+                                .header("X-MBX-APIKEY", key.computeWebKey())
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
+    }
+
+    /** Each claim is another account's while there are enough, so that it pays. */
+    private void timeRegistryCalls() {
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            timeCall("SDK", "proof", index -> readProof(registry, index));
+            timeCall("SDK", "proof + claim", index -> registry.claimWithdrawal(readProof(registry, index)));
+        }
+    }
+
+    private WithdrawalProof readProof(HttpRegistry registry, int index) {
+        return registry.findWithdrawalProof(TRADER_ID + 1 + index % exchange.accountCount)
+                .orElseThrow();
+    }
+
+    private void timeCall(String interfaceName, String callName, IntConsumer call) {
+        Histogram latency = Histograms.createHistogram();
+        long deadlineNs = System.nanoTime() + duration.toNanos();
+        int callCount = 0;
+        do {
+            long startNs = System.nanoTime();
+            call.accept(callCount++);
+            latency.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs));
+        } while (callCount < MAX_CALL_COUNT && System.nanoTime() - deadlineNs < 0);
+        printer.accept(ROW_FORMAT.formatted(
+                interfaceName, callName, callCount, formatPercentile(latency, 50), formatPercentile(latency, 100)));
+    }
+
+    private static String formatPercentile(Histogram latency, double percentile) {
+        return String.format(Locale.ROOT, "%.2f", Histograms.getPercentileMs(latency, percentile));
+    }
+}

@@ -1,0 +1,5 @@
+/** Times single reads, proofs and claims through each interface. */
+@NullMarked
+package com.lucerna.exchange.loadgen.calls;
+
+import org.jspecify.annotations.NullMarked;
