@@ -47,9 +47,16 @@ public final class HashIndex {
 
     /** Mixes one word of a key into {@code state}, which starts as the store's seed. The hash is the low 32 bits. */
     public static long mixKey(long state, long word) {
-        long factor = state ^ word;
-        long product = factor * 0xD6E8FEB86659FD93L ^ Math.unsignedMultiplyHigh(factor, 0xD6E8FEB86659FD93L);
-        return product * 0x9E3779B97F4A7C15L ^ Math.unsignedMultiplyHigh(product, 0x9E3779B97F4A7C15L);
+        return foldProduct(mixOnce(state ^ word), 0x9E3779B97F4A7C15L);
+    }
+
+    /** The first of the two rounds of {@link #mixKey}. */
+    static long mixOnce(long value) {
+        return foldProduct(value, 0xD6E8FEB86659FD93L);
+    }
+
+    private static long foldProduct(long value, long factor) {
+        return value * factor ^ Math.unsignedMultiplyHigh(value, factor);
     }
 
     public long getLiveBytes() {

@@ -60,7 +60,7 @@ public final class ListSeekIndex {
     }
 
     private boolean isSample(long record) {
-        return (HashIndex.mixKey(hashSeed, UnsafeApi.getLong(record + idOffset)) & SAMPLE_MASK) == 0;
+        return (HashIndex.mixOnce(hashSeed ^ UnsafeApi.getLong(record + idOffset)) & SAMPLE_MASK) == 0;
     }
 
     private long getKey(long record) {

@@ -17,6 +17,11 @@ public final class Prefetcher {
         checksum += UnsafeApi.getByte(address);
     }
 
+    /** Keeps the loads that computed {@code value}. */
+    public void keepValue(int value) {
+        checksum += value;
+    }
+
     /** Starts loading a record's first cache line for writing. Only the thread that owns the table may call it. */
     public static void touchRecord(long record) {
         touchZeroByte(record);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.memory;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
 /**
@@ -52,19 +53,27 @@ public final class SortedIndex {
         return VALUE.get(firstNode);
     }
 
+    /** Returns the node of the least key, or no record. A node is valid until the index changes. */
+    public long getFirstNode() {
+        return isEmpty() ? NO_RECORD : firstNode;
+    }
+
+    /** Returns the node of the next key, or no record. */
+    public long findNextNode(long node) {
+        return nodes.findRecord(findHigherIndex(MAJOR.get(node), MINOR.get(node)));
+    }
+
+    public static long getMinor(long node) {
+        return MINOR.get(node);
+    }
+
+    public static int getValue(long node) {
+        return VALUE.get(node);
+    }
+
     /** Returns the value of the least key above (major, minor), or 0 if there is none. */
     public int findHigherValue(long major, long minor) {
-        int value = 0;
-        for (int index = root; index != NO_INDEX; ) {
-            long node = nodes.getRecord(index);
-            if (compareKey(major, minor, node) < 0) {
-                value = VALUE.get(node);
-                index = LEFT.get(node);
-            } else {
-                index = RIGHT.get(node);
-            }
-        }
-        return value;
+        return VALUE.get(nodes.getRecord(findHigherIndex(major, minor)));
     }
 
     /** Returns the value of the greatest key up to (major, minor) that has this major part, or 0 if there is none. */
@@ -103,6 +112,20 @@ public final class SortedIndex {
         if (isFirst) {
             firstNode = nodes.getRecord(findLeftmost(root));
         }
+    }
+
+    private int findHigherIndex(long major, long minor) {
+        int higherIndex = NO_INDEX;
+        for (int index = root; index != NO_INDEX; ) {
+            long node = nodes.getRecord(index);
+            if (compareKey(major, minor, node) < 0) {
+                higherIndex = index;
+                index = LEFT.get(node);
+            } else {
+                index = RIGHT.get(node);
+            }
+        }
+        return higherIndex;
     }
 
     private int insertNode(int subtree, long newNode) {

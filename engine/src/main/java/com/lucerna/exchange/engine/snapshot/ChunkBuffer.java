@@ -12,7 +12,7 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One chunk off the heap, and space for one record. See {@code docs/state-format.md} for the header. */
+/** One chunk off the heap, and space for two records. See {@code docs/state-format.md} for the header. */
 final class ChunkBuffer implements AutoCloseable {
 
     private static final Field.Uint8 VERSION = new Field.Uint8("formatVersion", 0);
@@ -25,11 +25,14 @@ final class ChunkBuffer implements AutoCloseable {
     private static final int FULL_LENGTH = FrozenState.MAX_CHUNK_LENGTH - RecordCodec.MAX_ENCODED_BYTES;
 
     private final Region region = new Region(
-            "chunk buffer", Section.MAX_RECORD_BYTES + FrozenState.MAX_CHUNK_LENGTH + RecordCodec.MAX_ENCODED_BYTES);
+            "chunk buffer", 2 * Section.MAX_RECORD_BYTES + FrozenState.MAX_CHUNK_LENGTH + RecordCodec.MAX_ENCODED_BYTES);
     /** The address of space for one decoded or frozen record. */
     final long record = region.getAddress();
 
-    final long header = record + Section.MAX_RECORD_BYTES;
+    /** The address of space for one more record, for a {@link RecordSource}. */
+    final long scratch = record + Section.MAX_RECORD_BYTES;
+
+    final long header = scratch + Section.MAX_RECORD_BYTES;
 
     private final UnsafeBuffer bytes = new UnsafeBuffer(header, FrozenState.MAX_CHUNK_LENGTH);
     private long cursor;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.snapshot;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
@@ -25,6 +26,7 @@ final class OrderLoader {
     private final Accounts accounts;
     private final ChunkBuffer buffer;
     private final Prefetcher prefetcher = new Prefetcher();
+    private final PrefetchQueue queue = new PrefetchQueue();
     private final long[] group = new long[GROUP_SIZE];
     private final int[] levelIds = new int[GROUP_SIZE];
     private final long[] firstKeyByMarketId = new long[EngineLimits.MAX_MARKET_ID + 1];
@@ -86,8 +88,9 @@ final class OrderLoader {
         for (int i = 0; i < groupSize; i++) {
             long sideBlock =
                     PositionRecord.getSideBlock(state.openOrders.getPosition(group[i]), OrderRecord.getSide(group[i]));
-            Prefetcher.touchRecord(orders.getRecord(PositionRecord.ORDERS.tail().get(sideBlock)));
+            PositionRecord.ORDERS.queueTail(queue, orders, sideBlock);
         }
+        queue.touchLines();
         for (int i = 0; i < groupSize; i++) {
             state.openOrders.linkOrder(group[i]);
             // A reduce-only order gets a condition record here, so it has to wait for the encoded conditions.
@@ -111,7 +114,8 @@ final class OrderLoader {
     void loadCondition(long source) {
         long orderId = ConditionRecord.ORDER_ID.get(source);
         long order = state.knownOrders.orderById.findRecord(orderId);
-        buffer.checkField(order != NO_RECORD && OrderRecord.CONDITION.get(order) == NO_INDEX, "orderId", orderId);
+        boolean isValid = order != NO_RECORD && OrderRecord.CONDITION.get(order) == NO_INDEX && OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY | OrderRecord.HAS_TRIGGER);
+        buffer.checkField(isValid, "orderId", orderId);
         ConditionRecord.CODEC.copyFields(source, state.knownOrders.claimCondition(order));
         if (OrderRecord.isOpen(order)) {
             state.openOrders.indexCondition(order, getMarket(order));
@@ -131,8 +135,9 @@ final class OrderLoader {
             groupSize = 0;
             for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
                 group[groupSize++] = orders.getRecord(index);
-                Prefetcher.touchRecord(orders.getRecord(index));
+                state.knownOrders.queueOrder(queue, index);
             }
+            queue.touchLines();
             addGroupToBooks(groupSize);
         } while (groupSize == GROUP_SIZE);
     }
@@ -140,11 +145,13 @@ final class OrderLoader {
     private void addGroupToBooks(int groupSize) {
         for (int i = 0; i < groupSize; i++) {
             levelIds[i] = getBook(group[i]).findLevelId(OrderRecord.PRICE_TICKS.get(group[i]));
-            state.markets.touchLevel(levelIds[i]);
+            state.markets.queueLevel(queue, levelIds[i]);
         }
+        queue.touchLines();
         for (int i = 0; i < groupSize; i++) {
-            Prefetcher.touchRecord(orders.getRecord(state.markets.getLastOrderIndex(levelIds[i])));
+            state.markets.queueLevelTail(queue, levelIds[i]);
         }
+        queue.touchLines();
         for (int i = 0; i < groupSize; i++) {
             getBook(group[i]).appendOrder(group[i]);
             if (OrderRecord.hasAttribute(group[i], OrderRecord.REDUCE_ONLY)) {

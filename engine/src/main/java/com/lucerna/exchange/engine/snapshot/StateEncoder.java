@@ -56,7 +56,7 @@ public final class StateEncoder implements FrozenState {
         positions = state.accounts.positions.freezeTable(viewPosition);
         keys = state.sessions.keys.freezeTable(viewPosition);
         sessions = state.sessions.table.freezeTable(viewPosition);
-        results = state.sessions.results.freezeTable(viewPosition);
+        results = state.sessions.results.blocks.freezeTable(viewPosition);
         orders = state.knownOrders.table.freezeTable(viewPosition);
         conditions = state.knownOrders.conditions.freezeTable(viewPosition);
         oldestClosedIndex = state.knownOrders.getOldestClosedIndex();
@@ -112,7 +112,7 @@ public final class StateEncoder implements FrozenState {
 
     /** Returns the number of records that it encoded, and moves to the next section after the last one. */
     private int fillChunk(Section section, ChunkBuffer chunk, StateAuditor totals) {
-        RecordSource records = source == null ? openSource(section, chunk.record) : source;
+        RecordSource records = source == null ? openSource(section, chunk.scratch) : source;
         source = records;
         while (!chunk.isFull()) {
             if (!records.readNextRecord(chunk.record)) {
@@ -156,7 +156,7 @@ public final class StateEncoder implements FrozenState {
                         ID_PREFIX_BYTES,
                         key -> selectKey(KeyRecord.KEY_ID.get(key) != 0, KeyRecord.KEY_ID.get(key)));
             case SESSION -> new SortedRecordSource(sessions, scratch, ID_PREFIX_BYTES, SessionRecord.SESSION_ID::get);
-            case RESULT -> new ResultSource(sessions, results);
+            case RESULT -> new ResultSource(sessions, results, scratch);
             case OPEN_ORDER ->
                 new SortedRecordSource(
                         orders,
@@ -164,7 +164,7 @@ public final class StateEncoder implements FrozenState {
                         ID_PREFIX_BYTES,
                         order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order)));
             case CLOSED_ORDER ->
-                new LinkedRecordSource(orders, OrderRecord.ACCOUNT_NEXT).startList(oldestClosedIndex, closedCount);
+                new LinkedRecordSource(orders, OrderRecord.NEXT_CLOSED).startList(oldestClosedIndex, closedCount);
             case ORDER_CONDITION ->
                 new SortedRecordSource(
                         conditions,

@@ -159,6 +159,12 @@ public final class StateLoader implements AutoCloseable {
     private void loadResult(long source) {
         long session = state.sessions.findSession(ResultRecord.SESSION_ID.get(source));
         buffer.checkField(session != NO_RECORD, "sessionId", ResultRecord.SESSION_ID.get(source));
-        ResultRecord.CODEC.copyFields(source, state.sessions.appendResult(session, ResultRecord.SEQUENCE.get(source)));
+        long sequence = ResultRecord.SEQUENCE.get(source);
+        buffer.checkField(
+                sequence > SessionRecord.CONFIRMED_SEQUENCE.get(session)
+                        && sequence <= SessionRecord.LAST_SEQUENCE.get(session),
+                "sequence",
+                sequence);
+        ResultRecord.copySlot(source, state.sessions.results.appendResult(session, sequence, 0));
     }
 }

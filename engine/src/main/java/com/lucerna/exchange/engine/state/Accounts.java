@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
 import com.lucerna.exchange.engine.memory.Region;
@@ -82,6 +83,14 @@ public final class Accounts {
     public long claimPosition(int accountId, int marketId) {
         int index = UnsafeApi.getInt(getDirectorySlot(accountId, marketId));
         return index != NO_INDEX ? positions.getRecord(index) : createPosition(accountId, marketId);
+    }
+
+    /** Starts loading the first cache line of the account's position in each of the markets. */
+    public void prefetchPositions(PrefetchQueue queue, int accountId, Market[] markets) {
+        for (Market market : markets) {
+            queue.addRecord(getPosition(accountId, market.id));
+        }
+        queue.touchLines();
     }
 
     public long getDirectorySlot(int accountId, int marketId) {

@@ -13,9 +13,8 @@ import com.lucerna.exchange.engine.memory.Table;
 public final class BookSide {
     public static final int NO_LEVEL = 0;
 
-    private static final int RECENT_PAGE_COUNT = 128;
 
-    private final long keyPrefix;
+    private final int id;
     /** The rank of a price is the price XOR this mask. */
     private final int rankMask;
 
@@ -25,18 +24,24 @@ public final class BookSide {
     private int bestLevelId = NO_LEVEL;
     private long bestRank = Long.MAX_VALUE;
     private int orderCount;
-    /**
-     * A direct-mapped cache in front of the hash index: the page's number in the high half and its index in the low half.
-     * Pages near the best price share a few cache lines here, but have one line each in the hash index.
-     */
-    private final long[] recentPages = new long[RECENT_PAGE_COUNT];
-
     BookSide(int marketId, int side, LevelPages pages, Table orders, Table treeNodes) {
-        keyPrefix = (2L * marketId + side) << Integer.SIZE;
-        rankMask = side == Sides.BUY ? Integer.MAX_VALUE : 0;
+        id = getBookId(marketId, side);
+        rankMask = getRankMask(side);
         this.pages = pages;
         this.orders = orders;
         pageByFirstRank = new SortedIndex(treeNodes);
+    }
+
+    public static int getBookId(int marketId, int side) {
+        return 2 * marketId + side;
+    }
+
+    static int getRankMask(int side) {
+        return (side - Sides.SELL) >>> 1;
+    }
+
+    public int getId() {
+        return id;
     }
 
     public int getOrderCount() {
@@ -99,14 +104,7 @@ public final class BookSide {
 
     /** Returns the level of this price, which may be empty, or a level of the unused page 0 if it has no page. */
     public int findLevelId(int priceTicks) {
-        int rank = priceTicks ^ rankMask;
-        int pageNumber = rank >>> LevelPages.SLOT_BITS;
-        long entry = recentPages[pageNumber & (RECENT_PAGE_COUNT - 1)];
-        int pageIndex = (int) entry;
-        if (entry >>> Integer.SIZE != pageNumber || pageIndex == NO_INDEX) {
-            pageIndex = loadPageIndex(pageNumber);
-        }
-        return pageIndex << LevelPages.SLOT_BITS | (rank & LevelPages.SLOT_MASK);
+        return pages.findLevelId(id, priceTicks ^ rankMask);
     }
 
     /** Outside a restore, only {@link OpenOrders} calls it. */
@@ -141,17 +139,11 @@ public final class BookSide {
         LevelPages.TOTAL_LOTS.add(pages.getLevel(OrderRecord.LEVEL.get(order)), -lots);
     }
 
-    private int loadPageIndex(int pageNumber) {
-        int pageIndex = pages.findPageIndex(keyPrefix | (long) pageNumber << LevelPages.SLOT_BITS);
-        recentPages[pageNumber & (RECENT_PAGE_COUNT - 1)] = (long) pageNumber << Integer.SIZE | pageIndex;
-        return pageIndex;
-    }
-
     private int openLevel(int foundLevelId, int rank) {
         int pageIndex = foundLevelId >>> LevelPages.SLOT_BITS;
         int slot = rank & LevelPages.SLOT_MASK;
         if (pageIndex == NO_INDEX) {
-            pageIndex = pages.createPage(keyPrefix | (rank - slot));
+            pageIndex = pages.createPage(LevelPages.getPageKey(id, rank));
             pageByFirstRank.addEntry(rank - slot, 0, pageIndex);
         }
         LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), 1L << slot);
@@ -169,7 +161,6 @@ public final class BookSide {
         pages.addToLevelCount(-1);
         if (LevelPages.OCCUPIED_SLOTS.add(pages.getPage(pageIndex), -(1L << (levelId & LevelPages.SLOT_MASK))) == 0) {
             int rank = getRank(levelId);
-            recentPages[(rank >>> LevelPages.SLOT_BITS) & (RECENT_PAGE_COUNT - 1)] = 0;
             pageByFirstRank.removeEntry(rank & ~LevelPages.SLOT_MASK, 0);
             pages.freePage(pageIndex);
         }
@@ -181,7 +172,7 @@ public final class BookSide {
 
     private int findLevelIdFrom(long rank) {
         long firstRank = rank & ~LevelPages.SLOT_MASK;
-        int levelId = findLevelIdInPage(pages.findPageIndex(keyPrefix | firstRank), (int) (rank - firstRank));
+        int levelId = findLevelIdInPage(pages.findPageIndex((long) id << Integer.SIZE | firstRank), (int) (rank - firstRank));
         return levelId != NO_LEVEL ? levelId : findLevelIdInPage(pageByFirstRank.findHigherValue(firstRank, 0), 0);
     }
 

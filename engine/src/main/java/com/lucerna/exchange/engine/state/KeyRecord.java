@@ -22,8 +22,7 @@ public final class KeyRecord {
     public static final RecordList SESSIONS = new RecordList(
             LAYOUT.addInt32("firstSession"),
             LAYOUT.addInt32("lastSession"),
-            SessionRecord.KEY_PREVIOUS,
-            SessionRecord.KEY_NEXT);
+            0);
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(KEY_ID, ACCOUNT_ID, SCOPES, IS_REVOKED));
 

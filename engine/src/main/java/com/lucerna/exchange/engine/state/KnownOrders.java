@@ -1,11 +1,12 @@
 package com.lucerna.exchange.engine.state;
 
+import org.agrona.UnsafeApi;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Region;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.HashIndex;
-import com.lucerna.exchange.engine.memory.RecordList;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -13,11 +14,8 @@ import com.lucerna.exchange.engine.memory.Table;
 /** The records of all known orders, their indexes by id and by client order id, and the FIFO of closed orders. */
 public final class KnownOrders {
     private static final int MAX_RECORD_COUNT = EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_CLOSED_ORDERS + 2;
-    private static final RecordList CLOSED_ORDERS = new RecordList(
-            new Field.Int32("firstClosed", 0),
-            new Field.Int32("lastClosed", Integer.BYTES),
-            OrderRecord.ACCOUNT_PREVIOUS,
-            OrderRecord.ACCOUNT_NEXT);
+    private static final int CLOSED_RING_SIZE = 2 * EngineLimits.MAX_CLOSED_ORDERS;
+    private static final int PREFETCH_GROUP_SIZE = 32;
 
     public final Table table;
     public final Table conditions;
@@ -25,17 +23,26 @@ public final class KnownOrders {
 
     private final HashIndex orderByClientId;
     private final long hashSeed;
-    private final long closedListOwner;
+    private final PrefetchQueue queue = new PrefetchQueue();
+
+    /** The indexes of the closed orders, oldest first from {@link #oldestClosedSlot}. */
+    private final Region closedRing;
+
+    private int oldestClosedSlot;
+
+    /** How many of the oldest closed orders have been prefetched. */
+    private int prefetchedCount;
+
     private int closedCount;
 
     KnownOrders(Store store) {
-        table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
+        table = Table.createLinkedTable(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
         conditions = new Table(store, ConditionRecord.LAYOUT, MAX_RECORD_COUNT);
         orderById =
                 new SequentialIdIndex(store, table, OrderRecord.ORDER_ID, OrderRecord.ID_CHAIN_NEXT, MAX_RECORD_COUNT);
         orderByClientId = new HashIndex(store, "client order id index", MAX_RECORD_COUNT);
         hashSeed = store.getHashSeed();
-        closedListOwner = store.createRegion("closed order list", Long.BYTES).appendBytes(Long.BYTES);
+        closedRing = store.createRegion("closed orders", (long) CLOSED_RING_SIZE * Integer.BYTES);
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -72,6 +79,12 @@ public final class KnownOrders {
         return getCondition(order);
     }
 
+    /** Queues the first cache line and the links of any order record. */
+    public void queueOrder(PrefetchQueue target, int index) {
+        target.addRecord(table.getRecord(index));
+        table.queueLinks(target, index);
+    }
+
     public void indexOrder(long order) {
         orderById.addRecord(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
@@ -81,7 +94,11 @@ public final class KnownOrders {
 
     /** Appends an indexed, closed order to the FIFO, and forgets the oldest if the FIFO is full. */
     public void retainClosedOrder(long order) {
-        CLOSED_ORDERS.appendRecord(table, closedListOwner, order);
+        if (closedCount > 0) {
+            OrderRecord.NEXT_CLOSED.set(getClosedOrder(closedCount - 1), table.getIndex(order));
+        }
+        closedRing.ensureUsed(getClosedOffset(closedCount) + Integer.BYTES);
+        UnsafeApi.putInt(closedRing.getAddress() + getClosedOffset(closedCount), table.getIndex(order));
         if (++closedCount > EngineLimits.MAX_CLOSED_ORDERS) {
             forgetOldestClosedOrder();
         }
@@ -93,13 +110,13 @@ public final class KnownOrders {
 
     /** Returns the index of the order that closed first, or 0. */
     public int getOldestClosedIndex() {
-        return CLOSED_ORDERS.head().get(closedListOwner);
+        return closedCount == 0 ? NO_INDEX : table.getIndex(getClosedOrder(0));
     }
 
     /** Forgets up to {@code maxCount} orders that closed at or before {@code closeTimeMs}. */
     public void forgetClosedOrders(long closeTimeMs, int maxCount) {
         for (int i = 0; i < maxCount && closedCount > 0; i++) {
-            if (OrderRecord.CLOSE_TIME_MS.get(table.getRecord(getOldestClosedIndex())) > closeTimeMs) {
+            if (OrderRecord.CLOSE_TIME_MS.get(getClosedOrder(0)) > closeTimeMs) {
                 return;
             }
             forgetOldestClosedOrder();
@@ -108,10 +125,11 @@ public final class KnownOrders {
 
     /** Frees an order that is in no index. */
     void freeOrder(long order) {
-        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
+        int usedBytes = OrderRecord.getUsedBytes(order);
+        if (usedBytes > OrderRecord.CONDITION.offset() && OrderRecord.CONDITION.get(order) != NO_INDEX) {
             conditions.freeRecord(getCondition(order));
         }
-        table.freeRecord(order);
+        table.freeRecord(order, usedBytes);
     }
 
     long getLiveBytes() {
@@ -122,12 +140,38 @@ public final class KnownOrders {
     }
 
     private void forgetOldestClosedOrder() {
-        long order = table.getRecord(getOldestClosedIndex());
-        CLOSED_ORDERS.removeRecord(table, closedListOwner, order);
+        if (prefetchedCount == 0) {
+            prefetchOldestClosedOrders();
+        }
+        prefetchedCount--;
+        long order = getClosedOrder(0);
+        oldestClosedSlot = (oldestClosedSlot + 1) % CLOSED_RING_SIZE;
         closedCount--;
         orderById.removeRecord(order);
         orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
         freeOrder(order);
+    }
+
+    private void prefetchOldestClosedOrders() {
+        prefetchedCount = Math.min(closedCount, PREFETCH_GROUP_SIZE);
+        for (int i = 0; i < prefetchedCount; i++) {
+            queue.addRecord(getClosedOrder(i));
+            queue.addField(getClosedOrder(i), OrderRecord.FILLED_NOTIONAL);
+        }
+        queue.touchLines();
+        for (int i = 0; i < prefetchedCount; i++) {
+            queue.addAddress(orderById.getBucket(OrderRecord.ORDER_ID.get(getClosedOrder(i))));
+            queue.addAddress(orderByClientId.getHomeSlot(computeClientIdHash(getClosedOrder(i))));
+        }
+        queue.touchLines();
+    }
+
+    private long getClosedOrder(int distance) {
+        return table.getRecord(UnsafeApi.getInt(closedRing.getAddress() + getClosedOffset(distance)));
+    }
+
+    private long getClosedOffset(int distance) {
+        return (long) ((oldestClosedSlot + distance) & (CLOSED_RING_SIZE - 1)) * Integer.BYTES;
     }
 
     private int computeClientIdHash(long order) {

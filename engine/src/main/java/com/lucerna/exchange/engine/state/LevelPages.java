@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
+import org.agrona.UnsafeApi;
+import org.agrona.BitUtil;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
 import com.lucerna.exchange.engine.memory.Field;
@@ -30,11 +32,15 @@ final class LevelPages {
     static final RecordList QUEUE = new RecordList(
             new Field.Int32("firstOrder", 8),
             new Field.Int32("lastOrder", 12),
-            OrderRecord.LEVEL_PREVIOUS,
-            OrderRecord.LEVEL_NEXT);
+            OrderRecord.LEVEL_LIST_INDEX);
 
     /** A page is freed with its last level. */
     private static final int MAX_PAGE_COUNT = EngineLimits.MAX_PRICE_LEVELS;
+
+    private static final int RECENT_PAGE_COUNT = 128;
+
+    /** One cache line more than a power of 2, so that equal prices of different books use different cache sets. */
+    private static final int RECENT_PAGES_BYTES = RECENT_PAGE_COUNT * Long.BYTES + BitUtil.CACHE_LINE_LENGTH;
 
     /** The list id is the level id. */
     final ListSeekIndex queueSeekIndex;
@@ -44,6 +50,13 @@ final class LevelPages {
     private final long levelsAddress;
     private final HashIndex pageByKey;
     private final long hashSeed;
+
+    /**
+     * For each book side, a direct-mapped cache in front of the hash index: the page's number in the high half and its
+     * index in the low half. Pages near the best price share a few cache lines here, but have one each in the hash index.
+     */
+    private final long recentPagesAddress;
+
     private long levelCount;
 
     LevelPages(Store store, Table orders) {
@@ -54,6 +67,8 @@ final class LevelPages {
         levelsAddress = levels.getAddress();
         pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
         hashSeed = store.getHashSeed();
+        recentPagesAddress = store.createRegion("recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES)
+                .getAddress();
     }
 
     long getLevel(int levelId) {
@@ -62,6 +77,35 @@ final class LevelPages {
 
     long getPage(int pageIndex) {
         return pages.getRecord(pageIndex);
+    }
+
+    /** Returns the address of the cache entry for a rank of a book side. */
+    private long getRecentPageEntry(int bookId, int rank) {
+        return recentPagesAddress
+                + (long) bookId * RECENT_PAGES_BYTES
+                + (long) ((rank >>> SLOT_BITS) & (RECENT_PAGE_COUNT - 1)) * Long.BYTES;
+    }
+
+    /** Returns the level of a rank, which may be empty, or a level of the unused page 0 if the rank has no page. */
+    int findLevelId(int bookId, int rank) {
+        int pageNumber = rank >>> SLOT_BITS;
+        long entryAddress = getRecentPageEntry(bookId, rank);
+        long entry = UnsafeApi.getLong(entryAddress);
+        int pageIndex = (int) entry;
+        if (entry >>> Integer.SIZE != pageNumber || pageIndex == NO_INDEX) {
+            pageIndex = findPageIndex(getPageKey(bookId, rank));
+            UnsafeApi.putLong(entryAddress, (long) pageNumber << Integer.SIZE | pageIndex);
+        }
+        return pageIndex << SLOT_BITS | (rank & SLOT_MASK);
+    }
+
+    /** Like {@link #findLevelId}, but returns a level of any page if the rank's page is not in the cache. */
+    int guessLevelId(int bookId, int rank) {
+        return UnsafeApi.getInt(getRecentPageEntry(bookId, rank)) << SLOT_BITS | (rank & SLOT_MASK);
+    }
+
+    static long getPageKey(int bookId, int rank) {
+        return (long) bookId << Integer.SIZE | Integer.toUnsignedLong(rank & ~SLOT_MASK);
     }
 
     int findPageIndex(long key) {
@@ -87,7 +131,9 @@ final class LevelPages {
 
     /** Frees a page whose levels are all empty, and therefore zero. */
     void freePage(int pageIndex) {
-        pageByKey.removeEntry(computeHash(KEY.get(getPage(pageIndex))), pageIndex);
+        long key = KEY.get(getPage(pageIndex));
+        UnsafeApi.putLong(getRecentPageEntry((int) (key >>> Integer.SIZE), (int) key), 0);
+        pageByKey.removeEntry(computeHash(key), pageIndex);
         pages.freeRecord(getPage(pageIndex));
     }
 

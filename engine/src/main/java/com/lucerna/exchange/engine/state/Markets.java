@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -137,14 +137,25 @@ public final class Markets {
                 && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
     }
 
-    /** Prefetches a level of any book. */
-    public void touchLevel(int levelId) {
-        Prefetcher.touchField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
+    /** Queues the cache line of a level of any book. */
+    public void queueLevel(PrefetchQueue queue, int levelId) {
+        queue.addField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
     }
 
-    /** Returns the index of the last order of a level of any book, for prefetching. */
-    public int getLastOrderIndex(int levelId) {
-        return LevelPages.QUEUE.tail().get(levelPages.getLevel(levelId));
+    /** Returns the probable level of any price, for prefetching. The market id must be within the limit. */
+    public int guessLevelId(int bookId, int priceTicks) {
+        return levelPages.guessLevelId(bookId, priceTicks ^ BookSide.getRankMask(bookId & 1));
+    }
+
+    /** Queues what appending an order to a level of any book writes, once the level is in the cache. */
+    public void queueLevelTail(PrefetchQueue queue, int levelId) {
+        LevelPages.QUEUE.queueTail(queue, orders, levelPages.getLevel(levelId));
+    }
+
+    /** Queues what taking an order out of its book writes, once the order and its links are in the cache. */
+    public void queueBookRemoval(PrefetchQueue queue, long order) {
+        queueLevel(queue, OrderRecord.LEVEL.get(order));
+        LevelPages.QUEUE.queueNeighbours(queue, orders, order);
     }
 
     long getLiveBytes() {

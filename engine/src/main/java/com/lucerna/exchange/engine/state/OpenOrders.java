@@ -90,12 +90,22 @@ public final class OpenOrders {
         return PositionRecord.ORDERS.findFirst(orders, PositionRecord.getSideBlock(position, side));
     }
 
+    /** Fills {@code sideBlocks} with the first voided sides in removal order, and returns their count. */
+    public int listVoidedSides(long[] sideBlocks) {
+        int sideCount = 0;
+        for (long node = voidedSides.getFirstNode(); sideCount < sideBlocks.length && node != NO_RECORD; node = voidedSides.findNextNode(node)) {
+            long position = accounts.positions.getRecord(SortedIndex.getValue(node));
+            sideBlocks[sideCount++] = PositionRecord.getSideBlock(position, (int) SortedIndex.getMinor(node) & 1);
+        }
+        return sideCount;
+    }
+
     /** Opens a writable order that has the highest id of its position. Its condition, if any, must be set. */
     public void openOrder(long order, Market market, int status) {
         OrderRecord.setStatus(order, status);
         knownOrders.indexOrder(order);
         linkOrder(order);
-        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
+        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY | OrderRecord.HAS_TRIGGER)) {
             indexCondition(order, market);
         }
     }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -26,8 +27,7 @@ public final class PositionRecord {
     public static final RecordList ORDERS = new RecordList(
             LAYOUT.addInt32("firstOrder"),
             LAYOUT.addInt32("lastOrder"),
-            OrderRecord.ACCOUNT_PREVIOUS,
-            OrderRecord.ACCOUNT_NEXT);
+            OrderRecord.POSITION_LIST_INDEX);
     /** The remaining lots of resting orders that are neither reduce-only nor voided. */
     public static final Field.Uint32 OPEN_LOTS = LAYOUT.addUint32("openLots");
     /** The number of open orders that are not voided. */
@@ -85,6 +85,11 @@ public final class PositionRecord {
     static void setVoided(long position, int side, int reason, long orderId) {
         BUY_VOID_REASON.set(position + side, reason);
         BUY_VOID_ORDER_ID.set(position + (long) side * Long.BYTES, orderId);
+    }
+
+    public static void queueBothLines(PrefetchQueue queue, long position) {
+        queue.addRecord(position);
+        queue.addField(position, RANKING_NUMBER);
     }
 
     /** Returns whether the record holds anything that cannot be derived from the orders. */

@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.state;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
-import com.lucerna.exchange.engine.memory.RecordList;
 import java.util.List;
 
 /** A session, whose id is its index. A request touches only the first cache line. */
@@ -21,12 +20,16 @@ public final class SessionRecord {
     public static final Field.Uint8 SCOPES = LAYOUT.addUint8("scopes");
     public static final Field.Uint8 IS_CONNECTED = LAYOUT.addUint8("isConnected");
     public static final Field.Uint16 SHARD_ID = LAYOUT.addUint16("shardId");
-    /** The stored results, by sequence number. A snapshot follows {@code RESULT_COUNT} links from the first. */
-    public static final RecordList RESULTS = new RecordList(
-            LAYOUT.addInt32("firstResult"), LAYOUT.addInt32("lastResult"), ResultRecord.PREVIOUS, ResultRecord.NEXT);
-
+    // The stored results, which a snapshot finds through these fields.
+    public static final Field.Int32 FIRST_RESULT_BLOCK = LAYOUT.addInt32("firstResultBlock");
+    static final Field.Int32 LAST_RESULT_BLOCK = LAYOUT.addInt32("lastResultBlock");
     public static final Field.Int32 RESULT_COUNT = LAYOUT.addInt32("resultCount");
-    /** Derived: where the last search for a stored result ended. */
+    public static final Field.Uint8 FIRST_RESULT_SLOT = LAYOUT.addUint8("firstResultSlot");
+
+    /** The slot after the last result, in the last block. */
+    static final Field.Uint8 END_RESULT_SLOT = LAYOUT.addUint8("endResultSlot");
+
+    /** Derived: the block in which the last search for a stored result ended, or 0. */
     static final Field.Int32 RESULT_HINT = LAYOUT.addInt32("resultHint");
 
     public static final Field.Int64 CONNECTION_NUMBER = LAYOUT.addInt64("connectionNumber");
@@ -35,8 +38,6 @@ public final class SessionRecord {
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
     public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
-    static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");
-    static final Field.Int32 KEY_NEXT = LAYOUT.addInt32("keyNext");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
             SESSION_ID,

@@ -5,25 +5,19 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
-import com.lucerna.exchange.protocol.Limits;
 
-/** API keys, their sessions, and each session's stored results. */
+/** API keys and their sessions. */
 public final class Sessions {
-    /** Results beyond the reduced windows are added only below the reduction count, and one frame at a time. */
-    private static final int MAX_RESULT_COUNT = EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
-            + Limits.MAX_COMMANDS_PER_FRAME
-            + EngineLimits.MAX_ID * EngineLimits.REDUCED_WINDOW_SIZE;
-
     public final Table keys;
     public final Table table;
-    public final Table results;
+    public final StoredResults results;
 
     private int keyCount;
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
-        table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_ID);
-        results = new Table(store, ResultRecord.LAYOUT, MAX_RESULT_COUNT);
+        table = Table.createLinkedTable(store, SessionRecord.LAYOUT, EngineLimits.MAX_ID);
+        results = new StoredResults(store);
     }
 
     public static boolean isValidKeyId(int keyId) {
@@ -48,13 +42,6 @@ public final class Sessions {
 
     public int getKeyCount() {
         return keyCount;
-    }
-
-    /** Returns how many results a session may hold after a frame with new commands. */
-    public int getWindowSize() {
-        return results.getRecordCount() < EngineLimits.WINDOW_REDUCTION_RESULT_COUNT
-                ? Limits.SESSION_WINDOW_SIZE
-                : EngineLimits.REDUCED_WINDOW_SIZE;
     }
 
     public int getMaxKeyId() {
@@ -93,53 +80,6 @@ public final class Sessions {
         KeyRecord.SESSIONS.appendRecord(table, key, session);
         KeyRecord.SESSION_COUNT.set(key, KeyRecord.SESSION_COUNT.get(key) + 1);
         return session;
-    }
-
-    /** Appends a result to a writable session's window, and returns its writable record. */
-    public long appendResult(long session, long sequence) {
-        long result = results.allocateRecord();
-        ResultRecord.SESSION_ID.set(result, SessionRecord.SESSION_ID.get(session));
-        ResultRecord.SEQUENCE.set(result, sequence);
-        SessionRecord.RESULTS.appendRecord(results, session, result);
-        SessionRecord.RESULT_COUNT.add(session, 1);
-        return result;
-    }
-
-    /** Returns whether at least {@code count} stored results have a number up to {@code sequence}. */
-    public boolean hasResultsUpTo(long session, long sequence, int count) {
-        long result = SessionRecord.RESULTS.findFirst(results, session);
-        for (int i = 0; i < count; i++) {
-            if (result == NO_RECORD || ResultRecord.SEQUENCE.get(result) > sequence) {
-                return false;
-            }
-            result = SessionRecord.RESULTS.findNext(results, result);
-        }
-        return true;
-    }
-
-    /** Frees a writable session's results with numbers up to {@code sequence}. */
-    public void discardResults(long session, long sequence) {
-        long result;
-        while ((result = SessionRecord.RESULTS.findFirst(results, session)) != NO_RECORD
-                && ResultRecord.SEQUENCE.get(result) <= sequence) {
-            SessionRecord.RESULTS.removeRecord(results, session, result);
-            SessionRecord.RESULT_COUNT.add(session, -1);
-            results.freeRecord(result);
-        }
-    }
-
-    /** Returns the stored result with this number, or no record. Resends in ascending order cost O(1) each. */
-    public long findResult(long session, long sequence) {
-        long result = results.getRecord(SessionRecord.RESULT_HINT.get(session));
-        if (ResultRecord.SESSION_ID.get(result) != SessionRecord.SESSION_ID.get(session)
-                || ResultRecord.SEQUENCE.get(result) > sequence) {
-            result = SessionRecord.RESULTS.findFirst(results, session);
-        }
-        while (result != NO_RECORD && ResultRecord.SEQUENCE.get(result) < sequence) {
-            SessionRecord.RESULT_HINT.set(session, results.getIndex(result));
-            result = SessionRecord.RESULTS.findNext(results, result);
-        }
-        return result != NO_RECORD && ResultRecord.SEQUENCE.get(result) == sequence ? result : NO_RECORD;
     }
 
     long getLiveBytes() {

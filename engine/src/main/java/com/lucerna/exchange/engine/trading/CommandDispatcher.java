@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import java.util.Arrays;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
@@ -17,9 +18,15 @@ import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 
 /** Checks a command's format and its key's scope, and passes it to its rules. */
 final class CommandDispatcher {
+    private interface Handler {
+        ResultCode executeCommand(long session, int accountId, long message);
+    }
+
+    /** By template id. The indirect call gives each kind of command its own inlining budget in the JIT compiler. */
+    private final Handler[] handlers = new Handler[1 << Byte.SIZE];
+
     private final ExchangeState state;
     private final InputBuffer input;
-    private final OrderCommands orders;
     private final MassCancels massCancels;
     private final Ledger ledger;
     private final PriceOracle oracle;
@@ -42,7 +49,6 @@ final class CommandDispatcher {
             Administration administration,
             CommandResult result) {
         this.state = state;
-        this.orders = orders;
         this.massCancels = massCancels;
         this.ledger = ledger;
         this.oracle = oracle;
@@ -50,6 +56,11 @@ final class CommandDispatcher {
         this.administration = administration;
         this.result = result;
         this.input = input;
+        Arrays.fill(handlers, (Handler) this::executeRareCommand);
+        handlers[PlaceOrderDecoder.TEMPLATE_ID] = (_, accountId, message) -> orders.placeOrder(accountId, message);
+        handlers[PlaceConditionalOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];
+        handlers[CancelOrderDecoder.TEMPLATE_ID] = (_, accountId, message) -> orders.cancelOrder(accountId, message);
+        handlers[AmendOrderDecoder.TEMPLATE_ID] = (_, accountId, message) -> orders.amendOrder(accountId, message);
     }
 
     ResultCode executeCommand(long session, long message) {
@@ -64,18 +75,11 @@ final class CommandDispatcher {
                 || (scope == KeyRecord.TRADE_SCOPE && accountId <= Limits.FEE_ACCOUNT_ID)) {
             return ResultCode.NOT_PERMITTED;
         }
-        return switch (templateId) {
-            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
-                orders.placeOrder(accountId, message, templateId == PlaceConditionalOrderDecoder.TEMPLATE_ID);
-            case CancelOrderDecoder.TEMPLATE_ID -> orders.cancelOrder(accountId, message);
-            case AmendOrderDecoder.TEMPLATE_ID -> orders.amendOrder(accountId, message);
-            default -> executeRareCommand(session, accountId, templateId, message);
-        };
+        return handlers[templateId].executeCommand(session, accountId, message);
     }
 
-    /** Separate from the order commands, so that the JIT compiler spends its inlining budget on those. */
-    private ResultCode executeRareCommand(long session, int accountId, int templateId, long message) {
-        return switch (templateId) {
+    private ResultCode executeRareCommand(long session, int accountId, long message) {
+        return switch (WireFields.TEMPLATE_ID.get(message)) {
             case MassCancelDecoder.TEMPLATE_ID ->
                 massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message));
             case SetDeadManSwitchDecoder.TEMPLATE_ID ->

@@ -64,10 +64,10 @@ final class EventWriter {
         return MessageWriter.beginMessage(encoder, output.getBuffer(), offset);
     }
 
-    void emitResult(int shardId, int connectionId, long record) {
+    void emitResult(int shardId, int sessionId, int connectionId, long record) {
         int block = appendMessage(RESULT_HEADER, ResultEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_GATEWAY, shardId);
         byte[] array = output.getArray();
-        putInt(array, block + ResultEncoder.sessionIdEncodingOffset(), ResultRecord.SESSION_ID.get(record));
+        putInt(array, block + ResultEncoder.sessionIdEncodingOffset(), sessionId);
         putInt(array, block + ResultEncoder.connectionIdEncodingOffset(), connectionId);
         putLong(array, block + ResultEncoder.sequenceEncodingOffset(), ResultRecord.SEQUENCE.get(record));
         putLong(array, block + ResultEncoder.positionEncodingOffset(), ResultRecord.POSITION.get(record));

@@ -136,9 +136,15 @@ final class MarginCalculator {
         return addedMargin == 0 || equity >= computeInitialMargin(account) + addedMargin;
     }
 
+    /** Returns whether current bounds show {@code equity >= MM}. */
+    boolean hasSafeBounds(long account) {
+        return AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == markets.getEnvelopeVersion()
+                && getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account);
+    }
+
     /** Returns whether {@code equity >= MM}. If it returns false, the exact values are this account's. */
     boolean meetsMaintenanceMargin(long account) {
-        if (getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account)) {
+        if (hasSafeBounds(account)) {
             return true;
         }
         evaluateAccount(account);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
@@ -68,7 +69,8 @@ final class OrderCommands {
         return order != NO_RECORD && OrderRecord.ACCOUNT_ID.get(order) == accountId ? order : NO_RECORD;
     }
 
-    ResultCode placeOrder(int accountId, long message, boolean isConditional) {
+    ResultCode placeOrder(int accountId, long message) {
+        boolean isConditional = WireFields.TEMPLATE_ID.get(message) == PlaceConditionalOrderDecoder.TEMPLATE_ID;
         triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
         triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
         expireTimeMs = isConditional ? WireFields.EXPIRE_TIME_MS.get(message) : 0;
@@ -76,7 +78,7 @@ final class OrderCommands {
                 WireFields.SIDE.get(message),
                 WireFields.TIME_IN_FORCE.get(message),
                 WireFields.FLAGS.get(message),
-                WireFields.SELF_TRADE.get(message));
+                WireFields.SELF_TRADE.get(message)) | (triggerKind == 0 ? 0 : OrderRecord.HAS_TRIGGER);
         if ((attributes & OrderRecord.POST_ONLY) != 0 && !OrderRecord.canRest(attributes)) {
             return ResultCode.MALFORMED;
         }

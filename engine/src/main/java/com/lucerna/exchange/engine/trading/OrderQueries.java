@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Table;
@@ -36,6 +37,7 @@ final class OrderQueries {
     private final UnsafeBuffer cursor = new UnsafeBuffer(new byte[CURSOR_LENGTH]);
     private final UnsafeBuffer clientOrderId = new UnsafeBuffer(0, 0);
     private final long[] rowOrders = new long[MAX_ROW_COUNT];
+    private final PrefetchQueue queue = new PrefetchQueue();
     private int rowCount;
 
     OrderQueries(ExchangeState state, InputBuffer input, ReplyWriter reply) {
@@ -72,6 +74,7 @@ final class OrderQueries {
         int cursorListKey = cursor.getChar(0, ByteOrder.LITTLE_ENDIAN) << Byte.SIZE | cursorSide;
         long cursorOrderId = cursor.getLong(CURSOR_ORDER_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
         int rowLimit = ReplyWriter.selectRowLimit(query.maxCount(), MAX_ROW_COUNT);
+        state.accounts.prefetchPositions(queue, accountId, markets);
         rowCount = 0;
         for (int i = 0; i < 2 * markets.length && rowCount < rowLimit; i++) {
             int marketId = markets[i / 2].id;
@@ -84,6 +87,7 @@ final class OrderQueries {
                         rowLimit);
             }
         }
+        queue.touchLines();
         if (rowCount == rowLimit) {
             long lastOrder = rowOrders[rowCount - 1];
             cursor.putChar(0, (char) OrderRecord.MARKET_ID.get(lastOrder), ByteOrder.LITTLE_ENDIAN);
@@ -105,6 +109,8 @@ final class OrderQueries {
                 : state.openOrders.findOrderAfter(position, side, afterOrderId);
         for (; order != NO_RECORD && rowCount < rowLimit; order = PositionRecord.ORDERS.findNext(orders, order)) {
             rowOrders[rowCount++] = order;
+            queue.addRecord(order);
+            queue.addField(order, OrderRecord.FILLED_NOTIONAL);
         }
     }
 

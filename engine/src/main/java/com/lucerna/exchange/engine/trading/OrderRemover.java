@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
@@ -26,12 +27,15 @@ final class OrderRemover {
     private final OpenOrders openOrders;
     private final EventWriter events;
     private final CommandResult result;
+    private final PrefetchQueue queue = new PrefetchQueue();
+    private final RemovalPrefetcher prefetcher;
 
     OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
         this.state = state;
         this.events = events;
         this.result = result;
         openOrders = state.openOrders;
+        prefetcher = new RemovalPrefetcher(state);
     }
 
     void removeOrder(long order, Market market, OrderReason reason) {
@@ -77,6 +81,7 @@ final class OrderRemover {
         if (AccountRecord.OPEN_ORDER_COUNT.get(state.accounts.getAccount(accountId)) == 0) {
             return 0;
         }
+        state.accounts.prefetchPositions(queue, accountId, markets);
         long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(state.global);
         long orderCount = 0;
         for (Market market : markets) {
@@ -102,6 +107,7 @@ final class OrderRemover {
         int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
         long order;
         for (int i = 0; i < maxCount && (order = openOrders.findNextRemoval(state.getNowMs())) != NO_RECORD; i++) {
+            prefetcher.prefetchNext();
             removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }
     }

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.state.StoredResults;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
-import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.protocol.Limits;
@@ -21,6 +21,7 @@ final class RequestSequencer {
 
     private final ExchangeState state;
     private final Sessions sessions;
+    private final StoredResults results;
     private final InputBuffer input;
     private final Connections connections;
     private final CommandDispatcher dispatcher;
@@ -42,6 +43,7 @@ final class RequestSequencer {
         this.events = events;
         this.result = result;
         sessions = state.sessions;
+        results = sessions.results;
         this.input = input;
     }
 
@@ -62,8 +64,9 @@ final class RequestSequencer {
             return;
         }
         sessions.table.prepareWrite(session);
-        SessionRecord.CONFIRMED_SEQUENCE.set(session, getConfirmedSequence(frame, session));
-        sessions.discardResults(session, SessionRecord.CONFIRMED_SEQUENCE.get(session));
+        long confirmedSequence = getConfirmedSequence(frame, session);
+        results.discardResults(session, results.countResultsUpTo(session, confirmedSequence));
+        SessionRecord.CONFIRMED_SEQUENCE.set(session, confirmedSequence);
         boolean isExpired =
                 WireFields.EXPIRES_AT_MS.get(frame) != 0 && state.getNowMs() > WireFields.EXPIRES_AT_MS.get(frame);
         long command = frame + WireFields.FIRST_COMMAND_OFFSET;
@@ -74,11 +77,10 @@ final class RequestSequencer {
                 continue;
             }
             SessionRecord.LAST_SEQUENCE.set(session, sequence);
-            long record = sessions.appendResult(session, sequence);
-            ResultRecord.POSITION.set(record, GlobalRecord.POSITION.get(state.global));
+            long record = results.appendResult(session, sequence, GlobalRecord.POSITION.get(state.global));
             result.beginCommand(record);
             result.endCommand(isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, command));
-            events.emitResult(shardId, connectionId, record);
+            events.emitResult(shardId, WireFields.SESSION_ID.get(frame), connectionId, record);
         }
     }
 
@@ -96,23 +98,23 @@ final class RequestSequencer {
             return IgnoreReason.OUT_OF_ORDER;
         }
         int newCount = Math.clamp(firstSequence + commandCount - 1 - lastSequence, 0, commandCount);
-        int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - sessions.getWindowSize();
+        int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - results.getWindowSize();
         boolean hasRoom = excessCount <= 0
                 || newCount == 0
-                || sessions.hasResultsUpTo(session, getConfirmedSequence(frame, session), excessCount);
+                || results.countResultsUpTo(session, getConfirmedSequence(frame, session)) >= excessCount;
         return hasRoom ? null : IgnoreReason.WINDOW_FULL;
     }
 
     private long getConfirmedSequence(long frame, long session) {
         return Math.max(
                 SessionRecord.CONFIRMED_SEQUENCE.get(session),
-                WireFields.FIRST_SEQUENCE.get(frame) - 1 - WireFields.UNCONFIRMED_COUNT.get(frame));
+                WireFields.getConfirmedSequence(frame));
     }
 
     private void answerResend(long frame, long session, long sequence, int shardId) {
-        long record = sessions.findResult(session, sequence);
+        long record = results.findResult(session, sequence);
         if (record != NO_RECORD) {
-            events.emitResult(shardId, WireFields.CONNECTION_ID.get(frame), record);
+            events.emitResult(shardId, WireFields.SESSION_ID.get(frame), WireFields.CONNECTION_ID.get(frame), record);
             return;
         }
         boolean isDiscarded = sequence <= SessionRecord.CONFIRMED_SEQUENCE.get(session);

@@ -31,6 +31,7 @@ final class RiskScan {
     private final Ledger ledger;
     private final OrderRemover remover;
     private final Liquidator liquidator;
+    private final ScanPrefetcher prefetcher;
     private int budget;
 
     RiskScan(ExchangeState state, MarginCalculator margin, Ledger ledger, OrderRemover remover, Liquidator liquidator) {
@@ -41,6 +42,7 @@ final class RiskScan {
         this.liquidator = liquidator;
         global = state.global;
         accounts = state.accounts;
+        prefetcher = new ScanPrefetcher(accounts, margin);
     }
 
     boolean hasWork() {
@@ -55,6 +57,7 @@ final class RiskScan {
                 endPhase(phase);
                 continue;
             }
+            prefetcher.prefetchFrom(accountId, phase == RANKING);
             long account = accounts.getAccount(accountId);
             // An id without an account has a zero record, for which both phases cost 1 and do nothing.
             int positionCount = AccountRecord.POSITION_COUNT.get(account);

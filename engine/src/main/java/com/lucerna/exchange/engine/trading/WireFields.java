@@ -77,6 +77,11 @@ final class WireFields {
         return message + ITEM_LENGTH.get(message) + MessageList.LENGTH_BYTES;
     }
 
+    /** Returns the number up to which a RequestsInput confirms results. */
+    static long getConfirmedSequence(long frame) {
+        return FIRST_SEQUENCE.get(frame) - 1 - UNCONFIRMED_COUNT.get(frame);
+    }
+
     /** Returns the address of the group or variable-length field that follows the block. */
     static long getTail(long message) {
         return message + BLOCK + BLOCK_LENGTH.get(message);

@@ -1,0 +1,54 @@
+package com.lucerna.exchange.engine.trading;
+
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import org.agrona.UnsafeApi;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.AccountRecord;
+/** Loads the positions that the risk scan is about to evaluate, for a group of accounts at a time. */
+final class ScanPrefetcher {
+    private static final int GROUP_ACCOUNT_COUNT = 128;
+    private static final int GROUP_POSITION_COUNT = 128;
+
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+    private final PrefetchQueue queue = new PrefetchQueue();
+    private final long[] directorySlots = new long[GROUP_POSITION_COUNT + EngineLimits.MAX_MARKET_ID];
+    private int firstAccountId;
+    private int endAccountId;
+
+    ScanPrefetcher(Accounts accounts, MarginCalculator margin) {
+        this.accounts = accounts;
+        this.margin = margin;
+    }
+
+    /** Must precede each visit. The ranking phase reads every position, and the scanning phase only those in doubt. */
+    void prefetchFrom(int accountId, boolean isRanking) {
+        if (accountId < firstAccountId || accountId >= endAccountId) {
+            prefetchGroup(accountId, isRanking);
+        }
+        firstAccountId = accountId;
+    }
+
+    private void prefetchGroup(int accountId, boolean isRanking) {
+        int maxAccountId = Math.min(accountId + GROUP_ACCOUNT_COUNT - 1, accounts.getMaxAccountId());
+        int slotCount = 0;
+        for (endAccountId = accountId; endAccountId <= maxAccountId && slotCount < GROUP_POSITION_COUNT; endAccountId++) {
+            long account = accounts.getAccount(endAccountId);
+            if (AccountRecord.POSITION_COUNT.get(account) == 0 || (!isRanking && margin.hasSafeBounds(account))) {
+                continue;
+            }
+            for (int marketId = 0;
+                    (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+                directorySlots[slotCount] = accounts.getDirectorySlot(endAccountId, marketId);
+                queue.addAddress(directorySlots[slotCount++]);
+            }
+        }
+        queue.touchLines();
+        for (int i = 0; i < slotCount; i++) {
+            PositionRecord.queueBothLines(queue, accounts.positions.getRecord(UnsafeApi.getInt(directorySlots[i])));
+        }
+        queue.touchLines();
+    }
+}
