@@ -29,7 +29,8 @@ public interface Engine extends AutoCloseable {
 
     /**
      * Loads into the processor's cache what the next batches will touch. It changes no state, and calling it is optional.
-     * The cache misses of one call overlap, so it speeds up a backlog of small batches.
+     * The cache misses of one call overlap, so it speeds up a backlog of small batches. Calls may run any number of
+     * batches ahead and may overlap: a frame of requests that was covered recently is skipped, here and when it executes.
      *
      * @param inputs holds the concatenated message lists of those batches; about 128 commands are best
      */

@@ -42,7 +42,7 @@ class DeterminismRulesTest {
             "com\\.lucerna\\.exchange\\.(engine|protocol)\\..*",
             "org\\.jspecify\\..*",
             "org\\.agrona\\.(sbe\\..*|BitUtil|DirectBuffer|MutableDirectBuffer|UnsafeApi|concurrent\\.UnsafeBuffer)",
-            "java\\.lang\\.(Object|String|StringBuilder|Math|Byte|Short|Integer|Long|Enum|Record|Class|AutoCloseable|FunctionalInterface)",
+            "java\\.lang\\.(Object|String|StringBuilder|Math|Byte|Short|Integer|Long|Enum|Record|Class|Runnable|AutoCloseable|FunctionalInterface)",
             "java\\.lang\\.(Throwable|\\w+Exception|NoSuchFieldError|foreign\\..*|invoke\\.MethodHandle)",
             "java\\.math\\.BigInteger",
             "java\\.nio\\.(ByteOrder|charset\\.\\w+)",

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.memory;
 
 import org.agrona.UnsafeApi;
+
 /**
  * Software prefetch for the thread that owns the tables; Java has no such instruction. The processor overlaps cache
  * misses only within its reorder buffer, so the lines are collected first and then requested in a loop that does nothing

@@ -14,6 +14,9 @@ public final class RecordSorter {
     /** The key of a record to leave out. Other keys are non-negative; equal keys are listed by index. */
     public static final long NO_KEY = -1;
 
+    /** An entry, and its copy in the next pass. */
+    static final int BYTES_PER_RECORD = 2 * Long.BYTES;
+
     private static final int DIGIT_BITS = 10;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
@@ -33,14 +36,9 @@ public final class RecordSorter {
         this.indexLimit = indexLimit;
         this.keyByIndex = keyByIndex;
         indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(indexLimit);
-        reserveBuffer(store, indexLimit);
+        store.getSortBuffer().ensureUsed((long) indexLimit * BYTES_PER_RECORD);
         entriesAddress = store.getSortBuffer().getAddress();
         spareAddress = entriesAddress + (long) indexLimit * Long.BYTES;
-    }
-
-    /** Lets {@link Store#populateAhead()} fault in the space for a later sort. */
-    public static void reserveBuffer(Store store, int indexLimit) {
-        store.getSortBuffer().ensureUsed(2L * indexLimit * Long.BYTES);
     }
 
     /** Returns the next index, or {@link Table#NO_INDEX} after the last. */

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.engine.memory;
 
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 /**
  * A map from a unique (major, minor) key to an int value, in ascending key order: an AVL tree, whose nodes live in a
@@ -27,12 +27,6 @@ public final class SortedIndex {
 
     public static Table createNodeTable(Store store, int maxNodeCount) {
         return Table.createDerivedTable(store, NODE, maxNodeCount);
-    }
-
-    /** Empties the index without freeing its nodes; the caller discards the node table's records. */
-    public void discardEntries() {
-        root = NO_INDEX;
-        firstNode = nodes.getRecord(NO_INDEX);
     }
 
     public boolean isEmpty() {

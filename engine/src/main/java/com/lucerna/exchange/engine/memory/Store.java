@@ -25,11 +25,12 @@ public final class Store {
     private static final long SORT_BUFFER_CAPACITY_BYTES = 8L << 30;
 
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
-    private static final int POOL_RESERVE_DIVISOR = 16;
+    private static final int POOL_RESERVE_DIVISOR = 8;
 
     private final List<Region> regions = new ArrayList<>();
+    private final List<Table> copiedTables = new ArrayList<>();
     private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
-    private final Region sortBuffer = createRegion("sort buffer", SORT_BUFFER_CAPACITY_BYTES);
+    private final Region sortBuffer = new Region("sort buffer", SORT_BUFFER_CAPACITY_BYTES);
     private final long poolAddress = pool.getAddress();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile boolean isViewOpen;
@@ -56,15 +57,16 @@ public final class Store {
     }
 
     /**
-     * Returns scratch space for the restore, and later for the open view. It stays mapped, because faulting it in again
-     * costs more than the sort.
+     * Returns scratch space for the restore, and later for the open view. {@link #populateAhead()} keeps it large
+     * enough for the largest table, because faulting it in costs more than the sort.
      */
     Region getSortBuffer() {
         return sortBuffer;
     }
 
     /** Checks that the pool holds a copy of every record of one more table, which is the most that one freeze makes. */
-    void reserveCopyCapacity(long tableBytes) {
+    void addCopiedTable(Table table, long tableBytes) {
+        copiedTables.add(table);
         reservedCopyBytes += tableBytes;
         if (reservedCopyBytes > POOL_CAPACITY_BYTES) {
             throw new IllegalStateException(
@@ -144,6 +146,11 @@ public final class Store {
                 populatedCount += region.populateAhead(0) ? 1 : 0;
                 usedBytes += region.getUsedBytes();
             }
+            long maxRecordCount = 0;
+            for (int i = 0; i < copiedTables.size(); i++) {
+                maxRecordCount = Math.max(maxRecordCount, copiedTables.get(i).countUsedRecords());
+            }
+            populatedCount += sortBuffer.populateAhead(maxRecordCount * RecordSorter.BYTES_PER_RECORD) ? 1 : 0;
             return populatedCount + (pool.populateAhead(usedBytes / POOL_RESERVE_DIVISOR) ? 1 : 0);
         } finally {
             releaseReference();
@@ -154,6 +161,7 @@ public final class Store {
     public void releaseReference() {
         if (referenceCount.decrementAndGet() == 0) {
             regions.forEach(Region::close);
+            sortBuffer.close();
             pool.close();
         }
     }

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.memory;
 
-import org.agrona.BitUtil;
-import org.jspecify.annotations.Nullable;
 import org.agrona.UnsafeApi;
 
 /**
@@ -13,12 +11,6 @@ public final class Table {
     /** The address that lookups return for "no such record". */
     public static final long NO_RECORD = 0;
 
-    /** The links of one record in two lists. */
-    private static final int LINKS_BYTES = 4 * Integer.BYTES;
-
-    /** The rest of each cache line stays zero, because a {@link PrefetchQueue} is faster with a zero byte. */
-    private static final int LINKS_PER_LINE = 3;
-
     private final Store store;
     private final Region records;
     private final Region freeIndexes;
@@ -27,14 +19,12 @@ public final class Table {
     private final int recordBytes;
     private final int recordShift;
     private final boolean isDerived;
-    private @Nullable Region links;
-    private long linksAddress;
     private int indexLimit = 1;
     private int freeCount;
 
     public Table(Store store, Layout layout, int maxRecordCount) {
         this(store, layout, maxRecordCount, false);
-        store.reserveCopyCapacity((maxRecordCount + 1L) << recordShift);
+        store.addCopiedTable(this, (maxRecordCount + 1L) << recordShift);
     }
 
     private Table(Store store, Layout layout, int maxRecordCount, boolean isDerived) {
@@ -57,23 +47,6 @@ public final class Table {
         return new Table(store, layout, maxRecordCount, true);
     }
 
-    /** Returns a table whose records can be in a {@link RecordList}. */
-    public static Table createLinkedTable(Store store, Layout layout, int maxRecordCount) {
-        Table table = new Table(store, layout, maxRecordCount);
-        table.links = store.createRegion(layout.getName() + " links", getLinksOffset(maxRecordCount + 1));
-        table.linksAddress = table.links.getAddress();
-        return table;
-    }
-
-    /** Returns the address of a record's links in a linked table. They keep their values when it leaves a list. */
-    public long getLinks(int index) {
-        return linksAddress + getLinksOffset(index);
-    }
-
-    public void queueLinks(PrefetchQueue queue, int index) {
-        queue.addRecord((getLinks(index) & -BitUtil.CACHE_LINE_LENGTH) + LINKS_PER_LINE * LINKS_BYTES);
-    }
-
     public long getRecord(int index) {
         return baseAddress + ((long) index << recordShift);
     }
@@ -92,12 +65,17 @@ public final class Table {
         return indexLimit;
     }
 
+    /** Like {@link #getIndexLimit()}, but any thread may call it. */
+    long countUsedRecords() {
+        return records.getUsedBytes() >>> recordShift;
+    }
+
     public int getRecordCount() {
         return indexLimit - 1 - freeCount;
     }
 
     public long getLiveBytes() {
-        return (long) getRecordCount() * (recordBytes + (links == null ? 0 : LINKS_BYTES));
+        return (long) getRecordCount() << recordShift;
     }
 
     /** Returns a zeroed, writable record: the last one freed, which is likely to be in the cache, or else a new one. */
@@ -106,8 +84,8 @@ public final class Table {
         if (freeCount > 0) {
             record = getRecord(UnsafeApi.getInt(freeStackAddress + (long) --freeCount * Integer.BYTES));
         } else {
-            record = getRecord(indexLimit);
-            setIndexLimit(indexLimit + 1);
+            records.ensureUsed((indexLimit + 1L) << recordShift);
+            record = getRecord(indexLimit++);
         }
         if (!isDerived) {
             prepareWrite(record);
@@ -115,17 +93,19 @@ public final class Table {
         return record;
     }
 
-    /** Returns the index that follows {@code distance} more allocations if none is freed meanwhile, for prefetching. */
-    public int peekAllocation(int distance) {
-        return distance < freeCount
-                ? UnsafeApi.getInt(freeStackAddress + (freeCount - 1L - distance) * Integer.BYTES)
-                : indexLimit + distance - freeCount;
+    /** Returns the record that follows {@code distance} more allocations if none is freed meanwhile, for prefetching. */
+    public long peekAllocation(int distance) {
+        return getRecord(
+                distance < freeCount
+                        ? UnsafeApi.getInt(freeStackAddress + (freeCount - 1L - distance) * Integer.BYTES)
+                        : indexLimit + distance - freeCount);
     }
 
     /** Returns the writable record at {@code index}, in a table that is addressed by id and never frees a record. */
     public long claimRecord(int index) {
         if (index >= indexLimit) {
-            setIndexLimit(index + 1);
+            records.ensureUsed((index + 1L) << recordShift);
+            indexLimit = index + 1;
         }
         prepareWrite(getRecord(index));
         return getRecord(index);
@@ -139,18 +119,13 @@ public final class Table {
 
     /** Zeroes the record and makes it available to {@link #allocateRecord()}. */
     public void freeRecord(long record) {
-        freeRecord(record, recordBytes);
-    }
-
-    /** Frees a record that is zero beyond its first {@code usedBytes}, a multiple of 32, and does not touch the rest. */
-    public void freeRecord(long record, int usedBytes) {
         if (!isDerived) {
             prepareWrite(record);
         }
         UnsafeApi.putLong(record + 8, 0);
         UnsafeApi.putLong(record + 16, 0);
         UnsafeApi.putLong(record + 24, 0);
-        for (long address = record + 32, end = record + usedBytes; address < end; address += 32) {
+        for (long address = record + 32, end = record + recordBytes; address < end; address += 32) {
             UnsafeApi.putLong(address, 0);
             UnsafeApi.putLong(address + 8, 0);
             UnsafeApi.putLong(address + 16, 0);
@@ -174,17 +149,5 @@ public final class Table {
     /** Returns this table as of now; {@code viewPosition} comes from {@link Store#openView()}. */
     public FrozenTable freezeTable(long viewPosition) {
         return new FrozenTable(store, viewPosition, baseAddress, recordBytes, indexLimit);
-    }
-
-    private static long getLinksOffset(int index) {
-        return ((long) index + index / LINKS_PER_LINE) * LINKS_BYTES;
-    }
-
-    private void setIndexLimit(int limit) {
-        records.ensureUsed((long) limit << recordShift);
-        if (links != null) {
-            links.ensureUsed(getLinksOffset(limit));
-        }
-        indexLimit = limit;
     }
 }

@@ -25,7 +25,8 @@ final class ChunkBuffer implements AutoCloseable {
     private static final int FULL_LENGTH = FrozenState.MAX_CHUNK_LENGTH - RecordCodec.MAX_ENCODED_BYTES;
 
     private final Region region = new Region(
-            "chunk buffer", 2 * Section.MAX_RECORD_BYTES + FrozenState.MAX_CHUNK_LENGTH + RecordCodec.MAX_ENCODED_BYTES);
+            "chunk buffer",
+            2 * Section.MAX_RECORD_BYTES + FrozenState.MAX_CHUNK_LENGTH + RecordCodec.MAX_ENCODED_BYTES);
     /** The address of space for one decoded or frozen record. */
     final long record = region.getAddress();
 

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
@@ -41,7 +41,6 @@ final class OrderLoader {
 
     /** Decodes orders that arrive by ascending id, which is also the order of each position's lists. */
     void loadOpenOrders(int recordCount) {
-        RecordSorter.reserveBuffer(state.store, orders.getIndexLimit());
         state.knownOrders.orderById.reserveBuckets(orders.getRecordCount() + recordCount);
         for (int loadedCount = 0; loadedCount < recordCount; loadedCount += GROUP_SIZE) {
             int groupSize = Math.min(GROUP_SIZE, recordCount - loadedCount);
@@ -114,8 +113,7 @@ final class OrderLoader {
     void loadCondition(long source) {
         long orderId = ConditionRecord.ORDER_ID.get(source);
         long order = state.knownOrders.orderById.findRecord(orderId);
-        boolean isValid = order != NO_RECORD && OrderRecord.CONDITION.get(order) == NO_INDEX && OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY | OrderRecord.HAS_TRIGGER);
-        buffer.checkField(isValid, "orderId", orderId);
+        buffer.checkField(order != NO_RECORD && OrderRecord.CONDITION.get(order) == NO_INDEX, "orderId", orderId);
         ConditionRecord.CODEC.copyFields(source, state.knownOrders.claimCondition(order));
         if (OrderRecord.isOpen(order)) {
             state.openOrders.indexCondition(order, getMarket(order));
@@ -135,7 +133,7 @@ final class OrderLoader {
             groupSize = 0;
             for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
                 group[groupSize++] = orders.getRecord(index);
-                state.knownOrders.queueOrder(queue, index);
+                queue.addRecord(orders.getRecord(index));
             }
             queue.touchLines();
             addGroupToBooks(groupSize);

@@ -1,9 +1,10 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.state.StoredResults;
+import com.lucerna.exchange.engine.memory.FrozenTable;
 import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
-import com.lucerna.exchange.engine.memory.FrozenTable;
+import com.lucerna.exchange.engine.state.StoredResults;
+
 /** Lists the frozen stored results, by session id and then by sequence number. */
 final class ResultSource implements RecordSource {
     private final FrozenTable sessions;

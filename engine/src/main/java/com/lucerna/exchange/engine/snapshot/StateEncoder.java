@@ -164,7 +164,7 @@ public final class StateEncoder implements FrozenState {
                         ID_PREFIX_BYTES,
                         order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order)));
             case CLOSED_ORDER ->
-                new LinkedRecordSource(orders, OrderRecord.NEXT_CLOSED).startList(oldestClosedIndex, closedCount);
+                new LinkedRecordSource(orders, OrderRecord.ACCOUNT_NEXT).startList(oldestClosedIndex, closedCount);
             case ORDER_CONDITION ->
                 new SortedRecordSource(
                         conditions,

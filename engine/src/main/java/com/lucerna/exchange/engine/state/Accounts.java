@@ -1,8 +1,8 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;

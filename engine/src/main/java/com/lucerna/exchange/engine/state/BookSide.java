@@ -13,7 +13,6 @@ import com.lucerna.exchange.engine.memory.Table;
 public final class BookSide {
     public static final int NO_LEVEL = 0;
 
-
     private final int id;
     /** The rank of a price is the price XOR this mask. */
     private final int rankMask;
@@ -24,6 +23,7 @@ public final class BookSide {
     private int bestLevelId = NO_LEVEL;
     private long bestRank = Long.MAX_VALUE;
     private int orderCount;
+
     BookSide(int marketId, int side, LevelPages pages, Table orders, Table treeNodes) {
         id = getBookId(marketId, side);
         rankMask = getRankMask(side);
@@ -172,7 +172,8 @@ public final class BookSide {
 
     private int findLevelIdFrom(long rank) {
         long firstRank = rank & ~LevelPages.SLOT_MASK;
-        int levelId = findLevelIdInPage(pages.findPageIndex((long) id << Integer.SIZE | firstRank), (int) (rank - firstRank));
+        int levelId =
+                findLevelIdInPage(pages.findPageIndex((long) id << Integer.SIZE | firstRank), (int) (rank - firstRank));
         return levelId != NO_LEVEL ? levelId : findLevelIdInPage(pageByFirstRank.findHigherValue(firstRank, 0), 0);
     }
 

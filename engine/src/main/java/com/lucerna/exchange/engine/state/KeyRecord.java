@@ -22,7 +22,8 @@ public final class KeyRecord {
     public static final RecordList SESSIONS = new RecordList(
             LAYOUT.addInt32("firstSession"),
             LAYOUT.addInt32("lastSession"),
-            0);
+            SessionRecord.KEY_PREVIOUS,
+            SessionRecord.KEY_NEXT);
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(KEY_ID, ACCOUNT_ID, SCOPES, IS_REVOKED));
 

@@ -1,15 +1,15 @@
 package com.lucerna.exchange.engine.state;
 
-import org.agrona.UnsafeApi;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.memory.Region;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.HashIndex;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import org.agrona.UnsafeApi;
 
 /** The records of all known orders, their indexes by id and by client order id, and the FIFO of closed orders. */
 public final class KnownOrders {
@@ -36,7 +36,7 @@ public final class KnownOrders {
     private int closedCount;
 
     KnownOrders(Store store) {
-        table = Table.createLinkedTable(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
+        table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
         conditions = new Table(store, ConditionRecord.LAYOUT, MAX_RECORD_COUNT);
         orderById =
                 new SequentialIdIndex(store, table, OrderRecord.ORDER_ID, OrderRecord.ID_CHAIN_NEXT, MAX_RECORD_COUNT);
@@ -79,12 +79,6 @@ public final class KnownOrders {
         return getCondition(order);
     }
 
-    /** Queues the first cache line and the links of any order record. */
-    public void queueOrder(PrefetchQueue target, int index) {
-        target.addRecord(table.getRecord(index));
-        table.queueLinks(target, index);
-    }
-
     public void indexOrder(long order) {
         orderById.addRecord(order);
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
@@ -95,7 +89,7 @@ public final class KnownOrders {
     /** Appends an indexed, closed order to the FIFO, and forgets the oldest if the FIFO is full. */
     public void retainClosedOrder(long order) {
         if (closedCount > 0) {
-            OrderRecord.NEXT_CLOSED.set(getClosedOrder(closedCount - 1), table.getIndex(order));
+            OrderRecord.ACCOUNT_NEXT.set(getClosedOrder(closedCount - 1), table.getIndex(order));
         }
         closedRing.ensureUsed(getClosedOffset(closedCount) + Integer.BYTES);
         UnsafeApi.putInt(closedRing.getAddress() + getClosedOffset(closedCount), table.getIndex(order));
@@ -125,11 +119,10 @@ public final class KnownOrders {
 
     /** Frees an order that is in no index. */
     void freeOrder(long order) {
-        int usedBytes = OrderRecord.getUsedBytes(order);
-        if (usedBytes > OrderRecord.CONDITION.offset() && OrderRecord.CONDITION.get(order) != NO_INDEX) {
+        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
             conditions.freeRecord(getCondition(order));
         }
-        table.freeRecord(order, usedBytes);
+        table.freeRecord(order);
     }
 
     long getLiveBytes() {
@@ -155,8 +148,7 @@ public final class KnownOrders {
     private void prefetchOldestClosedOrders() {
         prefetchedCount = Math.min(closedCount, PREFETCH_GROUP_SIZE);
         for (int i = 0; i < prefetchedCount; i++) {
-            queue.addRecord(getClosedOrder(i));
-            queue.addField(getClosedOrder(i), OrderRecord.FILLED_NOTIONAL);
+            OrderRecord.queueBothLines(queue, getClosedOrder(i));
         }
         queue.touchLines();
         for (int i = 0; i < prefetchedCount; i++) {

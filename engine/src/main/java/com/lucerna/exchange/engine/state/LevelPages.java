@@ -1,7 +1,5 @@
 package com.lucerna.exchange.engine.state;
 
-import org.agrona.UnsafeApi;
-import org.agrona.BitUtil;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
 import com.lucerna.exchange.engine.memory.Field;
@@ -12,6 +10,8 @@ import com.lucerna.exchange.engine.memory.RecordList;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
 
 /**
  * The price levels of all books, in pages of 64 adjacent prices. A hash index finds a page, so an order at a price that
@@ -32,7 +32,8 @@ final class LevelPages {
     static final RecordList QUEUE = new RecordList(
             new Field.Int32("firstOrder", 8),
             new Field.Int32("lastOrder", 12),
-            OrderRecord.LEVEL_LIST_INDEX);
+            OrderRecord.LEVEL_PREVIOUS,
+            OrderRecord.LEVEL_NEXT);
 
     /** A page is freed with its last level. */
     private static final int MAX_PAGE_COUNT = EngineLimits.MAX_PRICE_LEVELS;
@@ -67,7 +68,8 @@ final class LevelPages {
         levelsAddress = levels.getAddress();
         pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
         hashSeed = store.getHashSeed();
-        recentPagesAddress = store.createRegion("recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES)
+        recentPagesAddress = store.createRegion(
+                        "recent pages", 2L * (EngineLimits.MAX_MARKET_ID + 1) * RECENT_PAGES_BYTES)
                 .getAddress();
     }
 

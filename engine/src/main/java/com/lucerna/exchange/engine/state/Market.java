@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -20,8 +21,8 @@ public final class Market {
     private final BookSide asks;
     private final SortedIndex risingTriggers;
     private final SortedIndex fallingTriggers;
-    private final SortedIndex longQueue;
-    private final SortedIndex shortQueue;
+    private final BinomialHeap longQueue;
+    private final BinomialHeap shortQueue;
     private final long[] tierMinNotionals = new long[EngineLimits.MAX_TIERS];
     private final long[] tierDeductions = new long[EngineLimits.MAX_TIERS];
     private final int[] tierPpms = new int[EngineLimits.MAX_TIERS];
@@ -44,8 +45,8 @@ public final class Market {
                 MarketRecord.TICK_SIZE_NANOS.get(record), MarketRecord.LOT_SIZE_NANOS.get(record));
         risingTriggers = new SortedIndex(treeNodes);
         fallingTriggers = new SortedIndex(treeNodes);
-        longQueue = new SortedIndex(queueNodes);
-        shortQueue = new SortedIndex(queueNodes);
+        longQueue = new BinomialHeap(queueNodes);
+        shortQueue = new BinomialHeap(queueNodes);
     }
 
     public void prepareWrite() {
@@ -66,8 +67,11 @@ public final class Market {
         return triggerKind == TriggerKind.MARK_AT_OR_ABOVE.value() ? 1 : -1;
     }
 
-    /** Returns the ranked positions of one side. The key is (negated score, account id). */
-    public SortedIndex getDeleveragingQueue(int side) {
+    /**
+     * Returns the ranked positions of one side. The key is (negated score, account id). A position that has closed or
+     * flipped since stays in it, and is recognized by its ranking number.
+     */
+    public BinomialHeap getDeleveragingQueue(int side) {
         return side == Sides.BUY ? longQueue : shortQueue;
     }
 

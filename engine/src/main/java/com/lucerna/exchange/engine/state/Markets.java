@@ -1,8 +1,8 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.BinomialHeap;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import java.util.Arrays;
@@ -19,6 +19,7 @@ public final class Markets {
     private final Table queueNodes;
     private final LevelPages levelPages;
     private final @Nullable Market[] marketById = new Market[EngineLimits.MAX_MARKET_ID + 1];
+    private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
     private Market[] listedMarkets = {};
     private int envelopeVersion = 1;
     private int fundingVersion = 1;
@@ -28,7 +29,7 @@ public final class Markets {
         this.orders = orders;
         this.treeNodes = treeNodes;
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
-        queueNodes = SortedIndex.createNodeTable(store, EngineLimits.MAX_POSITIONS);
+        queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
         levelPages = new LevelPages(store, orders);
     }
 
@@ -55,8 +56,7 @@ public final class Markets {
         if (marketId == 0) {
             return listedMarkets;
         }
-        Market market = findMarket(marketId);
-        return market == null ? null : new Market[] {market};
+        return marketId < singletonById.length ? singletonById[marketId] : null;
     }
 
     /** Lists the market of a record whose id, tick size and lot size are set. */
@@ -66,6 +66,7 @@ public final class Markets {
         BookSide asks = new BookSide(marketId, Sides.SELL, levelPages, orders, treeNodes);
         Market market = new Market(table, record, bids, asks, treeNodes, queueNodes);
         marketById[marketId] = market;
+        singletonById[marketId] = new Market[] {market};
         listedMarkets = Arrays.stream(marketById).filter(Objects::nonNull).toArray(Market[]::new);
         return market;
     }
@@ -152,7 +153,7 @@ public final class Markets {
         LevelPages.QUEUE.queueTail(queue, orders, levelPages.getLevel(levelId));
     }
 
-    /** Queues what taking an order out of its book writes, once the order and its links are in the cache. */
+    /** Queues what taking an order out of its book writes, once the order is in the cache. */
     public void queueBookRemoval(PrefetchQueue queue, long order) {
         queueLevel(queue, OrderRecord.LEVEL.get(order));
         LevelPages.QUEUE.queueNeighbours(queue, orders, order);

@@ -93,7 +93,9 @@ public final class OpenOrders {
     /** Fills {@code sideBlocks} with the first voided sides in removal order, and returns their count. */
     public int listVoidedSides(long[] sideBlocks) {
         int sideCount = 0;
-        for (long node = voidedSides.getFirstNode(); sideCount < sideBlocks.length && node != NO_RECORD; node = voidedSides.findNextNode(node)) {
+        for (long node = voidedSides.getFirstNode();
+                sideCount < sideBlocks.length && node != NO_RECORD;
+                node = voidedSides.findNextNode(node)) {
             long position = accounts.positions.getRecord(SortedIndex.getValue(node));
             sideBlocks[sideCount++] = PositionRecord.getSideBlock(position, (int) SortedIndex.getMinor(node) & 1);
         }
@@ -105,7 +107,7 @@ public final class OpenOrders {
         OrderRecord.setStatus(order, status);
         knownOrders.indexOrder(order);
         linkOrder(order);
-        if (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY | OrderRecord.HAS_TRIGGER)) {
+        if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
             indexCondition(order, market);
         }
     }

@@ -1,16 +1,16 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import org.agrona.BitUtil;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import java.util.List;
 
 /**
- * A known order. Unless it has a fill, a client order id or a condition, its second cache line is zero and is never touched.
+ * A known order. The first cache line holds what matching and unlinking need. Links and indexes are derived, so writing
+ * a neighbour's link copies nothing during a freeze.
  */
 public final class OrderRecord {
     public static final Layout LAYOUT = new Layout("order", 128);
@@ -28,6 +28,12 @@ public final class OrderRecord {
     /** The price level, or 0 if the order does not rest. */
     public static final Field.Int32 LEVEL = LAYOUT.addInt32("level");
 
+    public static final Field.Int32 LEVEL_PREVIOUS = LAYOUT.addInt32("levelPrevious");
+    public static final Field.Int32 LEVEL_NEXT = LAYOUT.addInt32("levelNext");
+    /** The links of the position's list. Once the order has closed, the next link is the order that closed next. */
+    public static final Field.Int32 ACCOUNT_PREVIOUS = LAYOUT.addInt32("accountPrevious");
+
+    public static final Field.Int32 ACCOUNT_NEXT = LAYOUT.addInt32("accountNext");
     public static final Field.Int32 ID_CHAIN_NEXT = LAYOUT.addInt32("idChainNext");
 
     public static final Field.Int64 PRIORITY = LAYOUT.addInt64("priority");
@@ -40,12 +46,6 @@ public final class OrderRecord {
             LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
     /** The index of the {@link ConditionRecord}, if there is one. */
     public static final Field.Int32 CONDITION = LAYOUT.addInt32("condition");
-
-    /** The index of the order that closed next, which a snapshot follows. */
-    public static final Field.Int32 NEXT_CLOSED = LAYOUT.addInt32("nextClosed");
-
-    static final int LEVEL_LIST_INDEX = 0;
-    static final int POSITION_LIST_INDEX = 1;
 
     public static final RecordCodec OPEN_CODEC = createCodec(PRIORITY);
     public static final RecordCodec CLOSED_CODEC = createCodec(CLOSE_TIME_MS);
@@ -60,15 +60,11 @@ public final class OrderRecord {
     public static final int POST_ONLY = 1 << 3;
     public static final int REDUCE_ONLY = 1 << 4;
     public static final int MARKET_ORDER = 1 << 5;
-    /** This bit and the next two spare most orders a read of their second cache line. */
+    /** This bit and the next spare most orders a read of their second cache line. */
     public static final int HAS_CLIENT_ORDER_ID = 1 << 11;
 
     public static final int HAS_EXPIRY = 1 << 12;
 
-    /** Stays set after the trigger has fired. */
-    public static final int HAS_TRIGGER = 1 << 13;
-
-    private static final int SECOND_LINE_ATTRIBUTES = REDUCE_ONLY | HAS_CLIENT_ORDER_ID | HAS_EXPIRY | HAS_TRIGGER;
     private static final int TIME_IN_FORCE_SHIFT = 1;
     private static final int FLAGS_SHIFT = 3;
     private static final int SELF_TRADE_SHIFT = 6;
@@ -132,19 +128,9 @@ public final class OrderRecord {
         return QUANTITY_LOTS.get(order) - FILLED_LOTS.get(order);
     }
 
-    public static long getFilledNotional(long order) {
-        return FILLED_LOTS.get(order) == 0 ? 0 : FILLED_NOTIONAL.get(order);
-    }
-
-    /** Returns the bytes of the cache lines that may be nonzero, without a branch. */
-    static int getUsedBytes(long order) {
-        return BitUtil.CACHE_LINE_LENGTH << (-(FILLED_LOTS.get(order) | (ATTRIBUTES.get(order) & SECOND_LINE_ATTRIBUTES)) >>> 31);
-    }
-
-    /** Queues the second cache line if the order uses it. */
-    public static void queueSecondLine(PrefetchQueue queue, long order) {
-        // Both lines start with a word whose top byte is 0.
-        queue.addRecord(order + getUsedBytes(order) - BitUtil.CACHE_LINE_LENGTH);
+    public static void queueBothLines(PrefetchQueue queue, long order) {
+        queue.addRecord(order);
+        queue.addField(order, FILLED_NOTIONAL);
     }
 
     static void setStatus(long order, int status) {

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.engine.state;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.memory.RecordList;
 import java.util.List;
@@ -27,7 +27,8 @@ public final class PositionRecord {
     public static final RecordList ORDERS = new RecordList(
             LAYOUT.addInt32("firstOrder"),
             LAYOUT.addInt32("lastOrder"),
-            OrderRecord.POSITION_LIST_INDEX);
+            OrderRecord.ACCOUNT_PREVIOUS,
+            OrderRecord.ACCOUNT_NEXT);
     /** The remaining lots of resting orders that are neither reduce-only nor voided. */
     public static final Field.Uint32 OPEN_LOTS = LAYOUT.addUint32("openLots");
     /** The number of open orders that are not voided. */

@@ -1,10 +1,11 @@
 package com.lucerna.exchange.engine.state;
 
-import java.util.List;
-import com.lucerna.exchange.engine.memory.RecordCodec;
-import org.agrona.UnsafeApi;
-import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.RecordCodec;
+import java.util.List;
+import org.agrona.UnsafeApi;
+
 /** A result that its client has not confirmed: one slot of a block of {@link StoredResults}. */
 public final class ResultRecord {
     /** A slot holds the bytes from {@link #SEQUENCE} on; a snapshot adds the session id in front. */

@@ -38,6 +38,8 @@ public final class SessionRecord {
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
     public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
+    static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");
+    static final Field.Int32 KEY_NEXT = LAYOUT.addInt32("keyNext");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
             SESSION_ID,

@@ -16,7 +16,7 @@ public final class Sessions {
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
-        table = Table.createLinkedTable(store, SessionRecord.LAYOUT, EngineLimits.MAX_ID);
+        table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_ID);
         results = new StoredResults(store);
     }
 

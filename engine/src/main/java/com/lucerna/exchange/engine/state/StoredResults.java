@@ -1,13 +1,15 @@
 package com.lucerna.exchange.engine.state;
 
+import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Store;
-import com.lucerna.exchange.engine.memory.Field;
-import com.lucerna.exchange.protocol.Limits;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-import com.lucerna.exchange.engine.memory.Layout;
-import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.Limits;
+
 /**
  * Each session's unconfirmed results, by sequence number, in a linked list of blocks. A session keeps its last block and
  * refills it from the start, so confirming results usually reads none of them and frees nothing.
@@ -129,7 +131,9 @@ public final class StoredResults {
         }
         SessionRecord.RESULT_HINT.set(session, index);
         int endSlot = index == lastIndex ? SessionRecord.END_RESULT_SLOT.get(session) : SLOTS_PER_BLOCK;
-        for (int slot = index == firstIndex ? SessionRecord.FIRST_RESULT_SLOT.get(session) : 0; slot < endSlot; slot++) {
+        for (int slot = index == firstIndex ? SessionRecord.FIRST_RESULT_SLOT.get(session) : 0;
+                slot < endSlot;
+                slot++) {
             if (getSequence(index, slot) == sequence) {
                 return getResult(blocks.getRecord(index), slot);
             }
@@ -145,7 +149,9 @@ public final class StoredResults {
         int firstSlot = confirmedSequence >= SessionRecord.LAST_SEQUENCE.get(session)
                 ? 0
                 : SessionRecord.END_RESULT_SLOT.get(session);
-        for (int slot = firstSlot, endSlot = Math.min(firstSlot + commandCount, SLOTS_PER_BLOCK); slot < endSlot; slot++) {
+        for (int slot = firstSlot, endSlot = Math.min(firstSlot + commandCount, SLOTS_PER_BLOCK);
+                slot < endSlot;
+                slot++) {
             queue.addField(getResult(lastBlock, slot), ResultRecord.OUTCOME);
         }
     }

@@ -38,9 +38,6 @@ public final class BatchExecutor {
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
     private int shardId;
 
-    /** The input bytes of the next batches that {@link #prefetchBatches} has covered. */
-    private int prefetchedBytes;
-
     public BatchExecutor(ExchangeState state, SignatureVerifier verifier) {
         this.state = state;
         input = new InputBuffer(state.store);
@@ -79,9 +76,8 @@ public final class BatchExecutor {
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
         if (input.countMessages(list, length) > 0) {
-            executeInputs(list + MessageList.LENGTH_BYTES, list + length, length <= prefetchedBytes);
+            executeInputs(list + MessageList.LENGTH_BYTES, list + length);
         }
-        prefetchedBytes = Math.max(0, prefetchedBytes - length);
         remover.removeDueOrders(length);
         triggers.fireDueOrders();
         riskScan.runSlice();
@@ -92,8 +88,10 @@ public final class BatchExecutor {
     /** See {@link Engine#prefetchBatches}. */
     public void prefetchBatches(DirectBuffer inputs, int offset, int length) {
         long list = input.loadBytes(inputs, offset, length);
-        prefetchedBytes = input.countMessages(list, length) > 0 ? length : 0;
-        for (long message = list + MessageList.LENGTH_BYTES; message < list + prefetchedBytes; ) {
+        if (input.countMessages(list, length) <= 0) {
+            return;
+        }
+        for (long message = list + MessageList.LENGTH_BYTES; message < list + length; ) {
             message = prefetcher.prefetchInputs(message, list + length);
         }
     }
@@ -111,10 +109,10 @@ public final class BatchExecutor {
                 state.markets.getNextFundingTimeMs());
     }
 
-    private void executeInputs(long firstMessage, long endMessage, boolean isPrefetched) {
+    private void executeInputs(long firstMessage, long endMessage) {
         shardId = 0;
         for (long message = firstMessage; message < endMessage; ) {
-            long windowEnd = isPrefetched ? endMessage : prefetcher.prefetchInputs(message, endMessage);
+            long windowEnd = prefetcher.prefetchInputs(message, endMessage);
             for (; message < windowEnd; message = WireFields.getNextMessage(message)) {
                 executeInput(message);
             }

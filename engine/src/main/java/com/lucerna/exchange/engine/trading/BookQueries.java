@@ -32,6 +32,8 @@ final class BookQueries {
     private final UnsafeBuffer cursor = new UnsafeBuffer(new byte[CURSOR_LENGTH]);
     private final int[] levelIds = new int[MAX_ROW_COUNT];
     private final long[] rowOrders = new long[MAX_ROW_COUNT];
+    private final DepthReplyEncoder depthReply = new DepthReplyEncoder();
+    private final BookReplyEncoder bookReply = new BookReplyEncoder();
 
     BookQueries(ExchangeState state, ReplyWriter reply) {
         this.state = state;
@@ -44,7 +46,7 @@ final class BookQueries {
             return reply.writeError(ResultCode.UNKNOWN_MARKET);
         }
         int rowLimit = ReplyWriter.selectRowLimit(query.levelCount(), MAX_ROW_COUNT);
-        DepthReplyEncoder encoder = reply.beginReply(new DepthReplyEncoder())
+        DepthReplyEncoder encoder = reply.beginReply(depthReply)
                 .sequence(MarketRecord.SEQUENCE.get(market.record))
                 .marketId(market.id);
         BookSide bids = market.getBook(Sides.BUY);
@@ -85,7 +87,7 @@ final class BookQueries {
                 rowOrders[rowCount++] = order;
             }
         }
-        BookReplyEncoder encoder = reply.beginReply(new BookReplyEncoder())
+        BookReplyEncoder encoder = reply.beginReply(bookReply)
                 .sequence(MarketRecord.SEQUENCE.get(market.record))
                 .marketId(market.id);
         BookReplyEncoder.OrdersEncoder rows = encoder.ordersCount(rowCount);

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import java.util.Arrays;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
@@ -15,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
+import java.util.Arrays;
 
 /** Checks a command's format and its key's scope, and passes it to its rules. */
 final class CommandDispatcher {

@@ -32,7 +32,7 @@ final class CommandResult {
         ResultRecord.ORDER_ID.set(record, OrderRecord.ORDER_ID.get(order));
         ResultRecord.FILLED_LOTS.set(record, OrderRecord.FILLED_LOTS.get(order));
         ResultRecord.REMAINING_LOTS.set(record, isOpen ? OrderRecord.getRemainingLots(order) : 0);
-        ResultRecord.VALUE.set(record, OrderRecord.getFilledNotional(order));
+        ResultRecord.VALUE.set(record, OrderRecord.FILLED_NOTIONAL.get(order));
     }
 
     /** Updates the result if it describes this order already. */

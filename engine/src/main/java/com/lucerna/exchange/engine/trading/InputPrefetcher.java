@@ -1,32 +1,34 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.SequentialIdIndex;
-import org.agrona.BitUtil;
-import com.lucerna.exchange.engine.state.GlobalRecord;
-import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.KnownOrders;
-import org.agrona.UnsafeApi;
-import com.lucerna.exchange.engine.memory.Prefetcher;
-import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
-import com.lucerna.exchange.protocol.Limits;
-import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-import com.lucerna.exchange.engine.state.EngineLimits;
-import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import com.lucerna.exchange.engine.state.ExchangeState;
-import com.lucerna.exchange.engine.state.Markets;
-import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.engine.state.PositionRecord;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.state.BookSide;
-import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
-import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
-import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.Sessions;
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.KnownOrders;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
+
 /**
  * Loads the cache lines that the next commands will touch, before any of them executes. A command follows a chain of
  * several dependent cache misses; taking one link of every command's chain at a time lets the misses overlap.
@@ -40,6 +42,7 @@ final class InputPrefetcher {
 
     private static final int CAPACITY = WINDOW_COMMAND_COUNT + Limits.MAX_COMMANDS_PER_FRAME;
     private static final int BUCKETS_PER_LINE = BitUtil.CACHE_LINE_LENGTH / SequentialIdIndex.ENTRY_BYTES;
+    private static final int RECENT_FRAME_BITS = 11;
     private static final int MAX_EXTRA_MAKER_STAGE_COUNT = 8;
 
     /** Cancels or amends. */
@@ -101,6 +104,9 @@ final class InputPrefetcher {
         this::queueMarketsAndTails
     };
 
+    /** A direct-mapped set of frame fingerprints. */
+    private final char[] recentFrames = new char[1 << RECENT_FRAME_BITS];
+
     private long nextInput;
     private long endAddress;
 
@@ -112,7 +118,7 @@ final class InputPrefetcher {
         markets = state.markets;
         knownOrders = state.knownOrders;
         orders = knownOrders.table;
-        makers = new MakerPrefetcher(state, queue, CAPACITY);
+        makers = new MakerPrefetcher(state, queue);
     }
 
     /** Prefetches for at least one input of a well-framed list, and returns the first that it left out. */
@@ -121,12 +127,12 @@ final class InputPrefetcher {
         this.endAddress = endAddress;
         for (Runnable stage : stages) {
             stage.run();
+            if (frameCount == 0) {
+                return nextInput;
+            }
             queue.touchLines();
         }
-        for (int i = 0; makers.advanceTakers() && i < MAX_EXTRA_MAKER_STAGE_COUNT; i++) {
-            queue.touchLines();
-        }
-        queue.touchLines();
+        makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
         return nextInput;
     }
 
@@ -147,6 +153,7 @@ final class InputPrefetcher {
     private void queueNeighbours() {
         queueCancelNeighbours();
         queueAmendNeighbours();
+        makers.advanceTakers();
     }
 
     private void queueMarketsAndTails() {
@@ -166,6 +173,9 @@ final class InputPrefetcher {
                 frame < endAddress && Math.max(frames, commandCount) < WINDOW_COMMAND_COUNT;
                 frame = WireFields.getNextMessage(frame)) {
             if (WireFields.TEMPLATE_ID.get(frame) != RequestsInputDecoder.TEMPLATE_ID) {
+                continue;
+            }
+            if (!markFrame(frame)) {
                 continue;
             }
             long session = sessions.getSessionOrZero(WireFields.SESSION_ID.get(frame));
@@ -200,6 +210,17 @@ final class InputPrefetcher {
         queueIndexSlots(amends);
     }
 
+    /** Returns false if the frame was prefetched recently, by a call for a batch that had not been executed yet. */
+    private boolean markFrame(long frame) {
+        long key =
+                (WireFields.FIRST_SEQUENCE.get(frame) << 22 ^ WireFields.SESSION_ID.get(frame)) * 0x9E3779B97F4A7C15L;
+        int slot = (int) (key >>> (Long.SIZE - RECENT_FRAME_BITS));
+        char fingerprint = (char) (key >>> Integer.SIZE);
+        boolean isNew = recentFrames[slot] != fingerprint;
+        recentFrames[slot] = fingerprint;
+        return isNew;
+    }
+
     private void queueIndexSlots(Changes changes) {
         for (int i = 0; i < changes.count; i++) {
             long orderId = WireFields.ORDER_ID.get(changes.messages[i]);
@@ -211,13 +232,10 @@ final class InputPrefetcher {
     }
 
     private void queueTargets(Changes changes) {
-        long[] targets = changes.targets;
         for (int i = 0; i < changes.count; i++) {
             // A bucket and a hash slot both start with the order's index.
-            targets[i] = orders.getRecord(UnsafeApi.getInt(targets[i]));
-        }
-        for (int i = 0; i < changes.count; i++) {
-            knownOrders.queueOrder(queue, orders.getIndex(targets[i]));
+            changes.targets[i] = orders.getRecord(UnsafeApi.getInt(changes.targets[i]));
+            OrderRecord.queueBothLines(queue, changes.targets[i]);
         }
     }
 
@@ -256,13 +274,12 @@ final class InputPrefetcher {
             long orderId = WireFields.ORDER_ID.get(changes.messages[i]);
             if (OrderRecord.ORDER_ID.get(order) > orderId && orderId != 0) {
                 changes.targets[i] = orders.getRecord(OrderRecord.ID_CHAIN_NEXT.get(order));
-                knownOrders.queueOrder(queue, orders.getIndex(changes.targets[i]));
+                OrderRecord.queueBothLines(queue, changes.targets[i]);
             }
         }
     }
 
     private void collectTakers() {
-        makers.clearTakers();
         for (int i = 0; i < takerCount; i++) {
             long message = placeMessages[takerIndexes[i]];
             Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
@@ -273,7 +290,8 @@ final class InputPrefetcher {
             int attributes = OrderRecord.packAttributes(0, 0, WireFields.FLAGS.get(message), 0);
             if (oppositeBook.isReachedBy((int) WireFields.PRICE_TICKS.get(message))
                     || (attributes & OrderRecord.MARKET_ORDER) != 0) {
-                makers.addTaker(oppositeBook, (int) WireFields.QUANTITY_LOTS.get(message), placeOwners[takerIndexes[i]]);
+                makers.addTaker(
+                        oppositeBook, (int) WireFields.QUANTITY_LOTS.get(message), placeOwners[takerIndexes[i]]);
             }
         }
     }
@@ -283,13 +301,11 @@ final class InputPrefetcher {
             long message = placeMessages[i];
             placeOwners[i] = accounts.positions.getRecord(UnsafeApi.getInt(placeOwners[i]));
             queue.addRecord(placeOwners[i]);
-            queueRestLevel(
-                    i,
-                    BookSide.getBookId(getMarketId(message), WireFields.SIDE.get(message) & 1),
-                    (int) WireFields.PRICE_TICKS.get(message));
+            queueRestLevel(i, BookSide.getBookId(getMarketId(message), WireFields.SIDE.get(message) & 1), (int)
+                    WireFields.PRICE_TICKS.get(message));
         }
         for (int i = 0; i < Math.min(placeCount, Math.max(0, placeCount - cancels.count) + 16); i++) {
-            knownOrders.queueOrder(queue, orders.peekAllocation(i));
+            OrderRecord.queueBothLines(queue, orders.peekAllocation(i));
         }
         for (int i = 0; i < placeCount + BUCKETS_PER_LINE; i += BUCKETS_PER_LINE) {
             queue.addAddress(knownOrders.orderById.getBucket(GlobalRecord.LAST_ORDER_ID.get(global) + i));
@@ -319,7 +335,6 @@ final class InputPrefetcher {
     private void queueBookNeighbours(long order) {
         queue.addRecord(accounts.positions.getRecord(OrderRecord.POSITION.get(order)));
         markets.queueBookRemoval(queue, order);
-        OrderRecord.queueSecondLine(queue, order);
         markMarket(OrderRecord.MARKET_ID.get(order));
     }
 

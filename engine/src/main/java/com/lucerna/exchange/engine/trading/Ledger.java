@@ -157,10 +157,6 @@ final class Ledger {
 
     /** Updates what depends on a position's direction, after it opened, closed or flipped. */
     private void changeDirection(long account, long position, Market market, int oldLots) {
-        if (PositionRecord.RANKING_NUMBER.get(position) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
-            market.getDeleveragingQueue(Sides.getPositionSide(oldLots))
-                    .removeEntry(-PositionRecord.RANKING_SCORE.get(position), AccountRecord.ACCOUNT_ID.get(account));
-        }
         PositionRecord.RANKING_NUMBER.set(position, 0);
         PositionRecord.RANKING_SCORE.set(position, 0);
         boolean isOpen = PositionRecord.LOTS.get(position) != 0;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -110,10 +110,11 @@ final class Liquidator {
 
     private int deleveragePosition(Market market, int priceTicks) {
         int orderSide = Sides.getOpposite(positionSide);
-        SortedIndex queue = market.getDeleveragingQueue(orderSide);
+        BinomialHeap queue = market.getDeleveragingQueue(orderSide);
         int stepCount = 0;
-        for (; needsStep(stepCount) && !queue.isEmpty(); stepCount++) {
-            long counterparty = accounts.positions.getRecord(queue.getFirstValue());
+        for (long counterparty;
+                needsStep(stepCount) && (counterparty = findCounterparty(queue)) != NO_RECORD;
+                stepCount++) {
             trade.setTerms(
                     market,
                     orderSide,
@@ -127,6 +128,17 @@ final class Liquidator {
             state.requestRiskScan();
         }
         return stepCount;
+    }
+
+    /** Returns the queue's first position that is still ranked, or no record. */
+    private long findCounterparty(BinomialHeap queue) {
+        for (; !queue.isEmpty(); queue.removeFirstEntry()) {
+            long candidate = accounts.positions.getRecord(queue.findFirstValue());
+            if (PositionRecord.RANKING_NUMBER.get(candidate) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
+                return candidate;
+            }
+        }
+        return NO_RECORD;
     }
 
     /** Books the liquidated account's side of the trade, and what the insurance fund pays for it. */

@@ -1,18 +1,19 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 
-/** The part of {@link InputPrefetcher} that walks the first orders which each aggressive order will trade with. */
+/** Walks the first orders of the books that aggressive orders will trade with, and loads what their fills need. */
 final class MakerPrefetcher {
+    private static final int BOOK_COUNT = 2 * (EngineLimits.MAX_MARKET_ID + 1);
 
     private final ExchangeState state;
     private final Table orders;
@@ -21,24 +22,20 @@ final class MakerPrefetcher {
     /** For each taker, the maker order whose lines were requested last. */
     private final long[] makers;
 
-    private final int[] remainingLots;
+    private final long[] remainingLots;
 
     /** The takers of one book share a walk. An entry may be left over from an earlier window. */
-    private final int[] takerIndexByBookId = new int[2 * (EngineLimits.MAX_MARKET_ID + 1)];
+    private final int[] takerIndexByBookId = new int[BOOK_COUNT];
 
     private int takerCount;
 
-    MakerPrefetcher(ExchangeState state, PrefetchQueue queue, int capacity) {
+    MakerPrefetcher(ExchangeState state, PrefetchQueue queue) {
         this.queue = queue;
         this.state = state;
         orders = state.knownOrders.table;
-        books = new BookSide[capacity];
-        makers = new long[capacity];
-        remainingLots = new int[capacity];
-    }
-
-    void clearTakers() {
-        takerCount = 0;
+        books = new BookSide[BOOK_COUNT];
+        makers = new long[BOOK_COUNT];
+        remainingLots = new long[BOOK_COUNT];
     }
 
     void addTaker(BookSide oppositeBook, int lots, long position) {
@@ -55,29 +52,38 @@ final class MakerPrefetcher {
         state.markets.queueLevel(queue, oppositeBook.getBestLevelId());
     }
 
-    /** Touches what a fill of each taker's present maker needs, and moves on. Returns whether any has more. */
-    boolean advanceTakers() {
+    /** Takes up to {@code maxStageCount} steps of every walk, and touches what is queued. */
+    void finishWalks(int maxStageCount) {
+        for (int i = 0; i < maxStageCount && takerCount > 0; i++) {
+            queue.touchLines();
+            advanceTakers();
+        }
+        queue.touchLines();
+        takerCount = 0;
+    }
+
+    /** Queues what a fill of each taker's present maker needs, and moves on to the next maker. */
+    void advanceTakers() {
         int keptCount = 0;
         for (int i = 0; i < takerCount; i++) {
             BookSide book = books[i];
             long maker = makers[i];
-            int lots = remainingLots[i];
+            long lots = remainingLots[i];
             if (maker == NO_RECORD) {
                 maker = book.findFirstOrder(book.getBestLevelId());
             } else {
-                touchFill(maker);
+                queueFill(maker);
                 lots -= OrderRecord.getRemainingLots(maker);
                 maker = lots >= 0 ? book.findNextOrder(maker) : NO_RECORD;
             }
             if (maker != NO_RECORD) {
-                state.knownOrders.queueOrder(queue, orders.getIndex(maker));
+                OrderRecord.queueBothLines(queue, maker);
                 books[keptCount] = book;
                 makers[keptCount] = maker;
                 remainingLots[keptCount++] = lots;
             }
         }
         takerCount = keptCount;
-        return keptCount > 0;
     }
 
     private void queueParty(int accountId, long position) {
@@ -87,8 +93,7 @@ final class MakerPrefetcher {
         PositionRecord.queueBothLines(queue, position);
     }
 
-    private void touchFill(long maker) {
-        queue.addField(maker, OrderRecord.FILLED_NOTIONAL);
+    private void queueFill(long maker) {
         queueParty(OrderRecord.ACCOUNT_ID.get(maker), state.openOrders.getPosition(maker));
         queue.addAddress(state.knownOrders.orderById.getBucket(OrderRecord.ORDER_ID.get(maker)));
         PositionRecord.ORDERS.queueNeighbours(queue, orders, maker);

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
@@ -19,6 +18,7 @@ import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
@@ -78,7 +78,7 @@ final class OrderCommands {
                 WireFields.SIDE.get(message),
                 WireFields.TIME_IN_FORCE.get(message),
                 WireFields.FLAGS.get(message),
-                WireFields.SELF_TRADE.get(message)) | (triggerKind == 0 ? 0 : OrderRecord.HAS_TRIGGER);
+                WireFields.SELF_TRADE.get(message));
         if ((attributes & OrderRecord.POST_ONLY) != 0 && !OrderRecord.canRest(attributes)) {
             return ResultCode.MALFORMED;
         }

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
@@ -39,6 +39,7 @@ final class OrderQueries {
     private final long[] rowOrders = new long[MAX_ROW_COUNT];
     private final PrefetchQueue queue = new PrefetchQueue();
     private int rowCount;
+    private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
 
     OrderQueries(ExchangeState state, InputBuffer input, ReplyWriter reply) {
         this.state = state;
@@ -75,6 +76,7 @@ final class OrderQueries {
         long cursorOrderId = cursor.getLong(CURSOR_ORDER_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
         int rowLimit = ReplyWriter.selectRowLimit(query.maxCount(), MAX_ROW_COUNT);
         state.accounts.prefetchPositions(queue, accountId, markets);
+        prefetchLists(accountId, markets, cursorListKey >>> Byte.SIZE, rowLimit);
         rowCount = 0;
         for (int i = 0; i < 2 * markets.length && rowCount < rowLimit; i++) {
             int marketId = markets[i / 2].id;
@@ -97,6 +99,32 @@ final class OrderQueries {
         return writeRows(accountId).putCursor(cursor, 0, rowCount == rowLimit ? CURSOR_LENGTH : 0);
     }
 
+    /** Walks the lists that will supply the rows in lockstep, so that their cache misses overlap. */
+    private void prefetchLists(int accountId, Market[] markets, int cursorMarketId, int rowLimit) {
+        int listCount = 0;
+        int orderCount = 0;
+        for (int i = 0; i < 2 * markets.length && orderCount < rowLimit; i++) {
+            long sideBlock =
+                    PositionRecord.getSideBlock(state.accounts.getPosition(accountId, markets[i / 2].id), i % 2);
+            if (markets[i / 2].id > cursorMarketId && PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock) > 0) {
+                orderCount += PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock);
+                rowOrders[listCount++] = PositionRecord.ORDERS.findFirst(orders, sideBlock);
+            }
+        }
+        for (int stepCount = 0; listCount > 1 && stepCount < rowLimit; stepCount += listCount) {
+            int keptCount = 0;
+            for (int i = 0; i < listCount; i++) {
+                queue.addRecord(rowOrders[i]);
+            }
+            queue.touchLines();
+            for (int i = 0; i < listCount; i++) {
+                rowOrders[keptCount] = PositionRecord.ORDERS.findNext(orders, rowOrders[i]);
+                keptCount += rowOrders[keptCount] == NO_RECORD ? 0 : 1;
+            }
+            listCount = keptCount;
+        }
+    }
+
     private void collectRows(long position, int side, long cursorOrderId, int rowLimit) {
         long afterOrderId = Math.max(cursorOrderId, PositionRecord.getVoidOrderId(position, side));
         long anchor = afterOrderId == 0 ? NO_RECORD : state.knownOrders.orderById.findRecord(afterOrderId);
@@ -109,13 +137,12 @@ final class OrderQueries {
                 : state.openOrders.findOrderAfter(position, side, afterOrderId);
         for (; order != NO_RECORD && rowCount < rowLimit; order = PositionRecord.ORDERS.findNext(orders, order)) {
             rowOrders[rowCount++] = order;
-            queue.addRecord(order);
-            queue.addField(order, OrderRecord.FILLED_NOTIONAL);
+            OrderRecord.queueBothLines(queue, order);
         }
     }
 
     private OrdersReplyEncoder writeRows(int accountId) {
-        OrdersReplyEncoder encoder = reply.beginReply(new OrdersReplyEncoder())
+        OrdersReplyEncoder encoder = reply.beginReply(ordersReply)
                 .sequence(AccountRecord.SEQUENCE.get(state.accounts.getAccount(accountId)));
         OrdersReplyEncoder.OrdersEncoder rows = encoder.ordersCount(rowCount);
         for (int i = 0; i < rowCount; i++) {

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;

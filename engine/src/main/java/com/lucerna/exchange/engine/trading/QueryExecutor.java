@@ -23,6 +23,10 @@ public final class QueryExecutor {
     private final OrderQueries orderQueries;
     private final BookQueries bookQueries;
     private final ReplyWriter reply = new ReplyWriter();
+    private final OrdersQueryDecoder ordersQuery = new OrdersQueryDecoder();
+    private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
+    private final DepthQueryDecoder depthQuery = new DepthQueryDecoder();
+    private final BookQueryDecoder bookQuery = new BookQueryDecoder();
 
     public QueryExecutor(ExchangeState state) {
         this.state = state;
@@ -38,25 +42,23 @@ public final class QueryExecutor {
 
         long message = input.loadBytes(query, offset, length);
         reply.setTarget(target, targetOffset);
-        MessageEncoderFlyweight encoder =
-                switch (MessageFormat.classifyMessage(MessageFormat.Role.QUERY, message, length)) {
-                    case AccountQueryDecoder.TEMPLATE_ID ->
-                        state.accounts.hasAccount(accountId)
-                                ? summaries.describeAccount(accountId)
-                                : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
-                    case OrdersQueryDecoder.TEMPLATE_ID ->
-                        orderQueries.listOrders(accountId, input.wrapDecoder(new OrdersQueryDecoder(), message));
-                    case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
-                    case MarketsQueryDecoder.TEMPLATE_ID ->
-                        summaries.describeMarkets(input.wrapDecoder(new MarketsQueryDecoder(), message)
-                                .marketId());
-                    case DepthQueryDecoder.TEMPLATE_ID ->
-                        bookQueries.listLevels(input.wrapDecoder(new DepthQueryDecoder(), message));
-                    case BookQueryDecoder.TEMPLATE_ID ->
-                        bookQueries.listOrders(input.wrapDecoder(new BookQueryDecoder(), message));
-                    case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
-                    default -> reply.writeError(ResultCode.MALFORMED);
-                };
+        MessageEncoderFlyweight encoder = switch (MessageFormat.classifyMessage(
+                MessageFormat.Role.QUERY, message, length)) {
+            case AccountQueryDecoder.TEMPLATE_ID ->
+                state.accounts.hasAccount(accountId)
+                        ? summaries.describeAccount(accountId)
+                        : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
+            case OrdersQueryDecoder.TEMPLATE_ID ->
+                orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message));
+            case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
+            case MarketsQueryDecoder.TEMPLATE_ID ->
+                summaries.describeMarkets(
+                        input.wrapDecoder(marketsQuery, message).marketId());
+            case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(input.wrapDecoder(depthQuery, message));
+            case BookQueryDecoder.TEMPLATE_ID -> bookQueries.listOrders(input.wrapDecoder(bookQuery, message));
+            case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
+            default -> reply.writeError(ResultCode.MALFORMED);
+        };
         return MessageWriter.getMessageLength(encoder);
     }
 }

@@ -1,12 +1,13 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.Prefetcher;
-import com.lucerna.exchange.engine.state.PositionRecord;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.memory.Table;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+
 /** Loads what the next removals of voided orders will touch. A wrong guess costs only time. */
 final class RemovalPrefetcher {
     private static final int GROUP_SIZE = 64;
@@ -36,19 +37,20 @@ final class RemovalPrefetcher {
         int sideCount = state.openOrders.listVoidedSides(sideBlocks);
         for (int i = 0; i < sideCount; i++) {
             cursors[i] = PositionRecord.ORDERS.findFirst(orders, sideBlocks[i]);
-            state.knownOrders.queueOrder(queue, orders.getIndex(cursors[i]));
+            queue.addRecord(cursors[i]);
         }
         queue.touchLines();
         int orderCount = 0;
         for (int i = 0; i < sideCount; i++) {
-            for (long order = cursors[i]; order != NO_RECORD && orderCount < GROUP_SIZE; order = PositionRecord.ORDERS.findNext(orders, order)) {
+            for (long order = cursors[i];
+                    order != NO_RECORD && orderCount < GROUP_SIZE;
+                    order = PositionRecord.ORDERS.findNext(orders, order)) {
                 group[orderCount++] = order;
-                Prefetcher.touchRecord(order);
             }
         }
         for (int i = 0; i < orderCount; i++) {
             state.markets.queueBookRemoval(queue, group[i]);
-            OrderRecord.queueSecondLine(queue, group[i]);
+            OrderRecord.queueBothLines(queue, group[i]);
             queue.addAddress(state.knownOrders.orderById.getBucket(OrderRecord.ORDER_ID.get(group[i])));
         }
         queue.touchLines();

@@ -11,6 +11,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class ReplyWriter {
     private MutableDirectBuffer buffer = new UnsafeBuffer(0, 0);
     private int offset;
+    private final QueryErrorEncoder queryError = new QueryErrorEncoder();
 
     /** Returns the row limit for a requested count, of which 0 selects the maximum. */
     static int selectRowLimit(int requestedCount, int maxCount) {
@@ -27,6 +28,6 @@ final class ReplyWriter {
     }
 
     MessageEncoderFlyweight writeError(ResultCode code) {
-        return beginReply(new QueryErrorEncoder()).code(code);
+        return beginReply(queryError).code(code);
     }
 }

@@ -1,12 +1,12 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.state.StoredResults;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.state.StoredResults;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
@@ -106,9 +106,7 @@ final class RequestSequencer {
     }
 
     private long getConfirmedSequence(long frame, long session) {
-        return Math.max(
-                SessionRecord.CONFIRMED_SEQUENCE.get(session),
-                WireFields.getConfirmedSequence(frame));
+        return Math.max(SessionRecord.CONFIRMED_SEQUENCE.get(session), WireFields.getConfirmedSequence(frame));
     }
 
     private void answerResend(long frame, long session, long sequence, int shardId) {

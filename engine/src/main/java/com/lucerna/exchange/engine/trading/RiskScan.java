@@ -42,7 +42,7 @@ final class RiskScan {
         this.liquidator = liquidator;
         global = state.global;
         accounts = state.accounts;
-        prefetcher = new ScanPrefetcher(accounts, margin);
+        prefetcher = new ScanPrefetcher(state, margin);
     }
 
     boolean hasWork() {

@@ -1,25 +1,35 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.PositionRecord;
-import org.agrona.UnsafeApi;
 import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import org.agrona.UnsafeApi;
+
 /** Loads the positions that the risk scan is about to evaluate, for a group of accounts at a time. */
 final class ScanPrefetcher {
     private static final int GROUP_ACCOUNT_COUNT = 128;
     private static final int GROUP_POSITION_COUNT = 128;
+    private static final int MAX_MAKER_STAGE_COUNT = 32;
 
     private final Accounts accounts;
+    private final Markets markets;
+    private final MakerPrefetcher makers;
     private final MarginCalculator margin;
     private final PrefetchQueue queue = new PrefetchQueue();
     private final long[] directorySlots = new long[GROUP_POSITION_COUNT + EngineLimits.MAX_MARKET_ID];
     private int firstAccountId;
     private int endAccountId;
 
-    ScanPrefetcher(Accounts accounts, MarginCalculator margin) {
-        this.accounts = accounts;
+    ScanPrefetcher(ExchangeState state, MarginCalculator margin) {
+        accounts = state.accounts;
+        markets = state.markets;
+        makers = new MakerPrefetcher(state, queue);
         this.margin = margin;
     }
 
@@ -34,7 +44,9 @@ final class ScanPrefetcher {
     private void prefetchGroup(int accountId, boolean isRanking) {
         int maxAccountId = Math.min(accountId + GROUP_ACCOUNT_COUNT - 1, accounts.getMaxAccountId());
         int slotCount = 0;
-        for (endAccountId = accountId; endAccountId <= maxAccountId && slotCount < GROUP_POSITION_COUNT; endAccountId++) {
+        for (endAccountId = accountId;
+                endAccountId <= maxAccountId && slotCount < GROUP_POSITION_COUNT;
+                endAccountId++) {
             long account = accounts.getAccount(endAccountId);
             if (AccountRecord.POSITION_COUNT.get(account) == 0 || (!isRanking && margin.hasSafeBounds(account))) {
                 continue;
@@ -50,5 +62,27 @@ final class ScanPrefetcher {
             PositionRecord.queueBothLines(queue, accounts.positions.getRecord(UnsafeApi.getInt(directorySlots[i])));
         }
         queue.touchLines();
+        if (!isRanking) {
+            prefetchMakers(slotCount);
+        }
+    }
+
+    /** Walks the books in which bankrupt accounts will close all of their positions. */
+    private void prefetchMakers(int slotCount) {
+        int accountId = 0;
+        boolean isBankrupt = false;
+        for (int i = 0; i < slotCount; i++) {
+            long position = accounts.positions.getRecord(UnsafeApi.getInt(directorySlots[i]));
+            if (PositionRecord.ACCOUNT_ID.get(position) != accountId) {
+                accountId = PositionRecord.ACCOUNT_ID.get(position);
+                isBankrupt = !margin.meetsMaintenanceMargin(accounts.getAccount(accountId)) && margin.equity < 0;
+            }
+            if (isBankrupt) {
+                int lots = PositionRecord.LOTS.get(position);
+                Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
+                makers.addTaker(market.getBook(Sides.getPositionSide(lots)), Math.abs(lots), position);
+            }
+        }
+        makers.finishWalks(MAX_MAKER_STAGE_COUNT);
     }
 }

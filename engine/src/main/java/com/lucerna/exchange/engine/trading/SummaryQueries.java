@@ -24,6 +24,9 @@ final class SummaryQueries {
     private final ReplyWriter reply;
     private final MarginCalculator margin;
     private final long[] shownPositions = new long[EngineLimits.MAX_MARKET_ID];
+    private final AccountReplyEncoder accountReply = new AccountReplyEncoder();
+    private final MarketsReplyEncoder marketsReply = new MarketsReplyEncoder();
+    private final ExchangeReplyEncoder exchangeReply = new ExchangeReplyEncoder();
 
     SummaryQueries(ExchangeState state, ReplyWriter reply) {
         this.state = state;
@@ -50,7 +53,7 @@ final class SummaryQueries {
         }
         margin.evaluateAccount(account);
         long initialMargin = margin.computeInitialMargin(account);
-        AccountReplyEncoder encoder = reply.beginReply(new AccountReplyEncoder())
+        AccountReplyEncoder encoder = reply.beginReply(accountReply)
                 .accountId(accountId)
                 .sequence(AccountRecord.SEQUENCE.get(account))
                 .cash(AccountRecord.CASH.get(account))
@@ -81,7 +84,7 @@ final class SummaryQueries {
         if (markets == null) {
             return reply.writeError(ResultCode.UNKNOWN_MARKET);
         }
-        MarketsReplyEncoder encoder = reply.beginReply(new MarketsReplyEncoder());
+        MarketsReplyEncoder encoder = reply.beginReply(marketsReply);
         MarketsReplyEncoder.MarketsEncoder rows = encoder.marketsCount(markets.length);
         int tierCount = 0;
         for (Market market : markets) {
@@ -90,7 +93,8 @@ final class SummaryQueries {
         }
         MarketsReplyEncoder.TiersEncoder tierRows = encoder.tiersCount(tierCount);
         for (Market market : markets) {
-            for (MarketRecord.Tier tier : MarketRecord.TIERS.subList(0, MarketRecord.TIER_COUNT.get(market.record))) {
+            for (int i = 0; i < MarketRecord.TIER_COUNT.get(market.record); i++) {
+                MarketRecord.Tier tier = MarketRecord.TIERS.get(i);
                 tierRows.next()
                         .marketId(market.id)
                         .minNotional(tier.minNotional().get(market.record))
@@ -102,7 +106,7 @@ final class SummaryQueries {
 
     MessageEncoderFlyweight describeExchange() {
         long global = state.global;
-        return reply.beginReply(new ExchangeReplyEncoder())
+        return reply.beginReply(exchangeReply)
                 .position(GlobalRecord.POSITION.get(global))
                 .timeMs(state.getNowMs())
                 .rulesVersion(state.getRulesVersion())

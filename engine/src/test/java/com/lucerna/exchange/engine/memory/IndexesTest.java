@@ -108,6 +108,28 @@ class IndexesTest {
     }
 
     @Test
+    void heapYieldsItsEntriesInKeyOrder() {
+        Table nodes = BinomialHeap.createNodeTable(store, 1 << 16);
+        BinomialHeap heap = new BinomialHeap(nodes);
+        for (int roundIndex = 0; roundIndex < 3; roundIndex++) {
+            heap.discardEntries();
+            nodes.discardRecords();
+            TreeMap<Long, Integer> expected = new TreeMap<>();
+            for (int minor = 1; minor < 1 << 16; minor++) {
+                long major = random.nextInt(-50, 50);
+                heap.addEntry(major, minor, -minor);
+                expected.put((major << 32) + minor, -minor);
+                while (!expected.isEmpty() && random.nextInt(4 - roundIndex) == 0) {
+                    assertThat(heap.findFirstValue())
+                            .isEqualTo(expected.pollFirstEntry().getValue());
+                    heap.removeFirstEntry();
+                }
+                assertThat(heap.isEmpty()).isEqualTo(expected.isEmpty());
+            }
+        }
+    }
+
+    @Test
     void idIndexFindsExactlyTheLiveIds() {
         Table table = new Table(store, ROW, 1 << 20);
         SequentialIdIndex index = new SequentialIdIndex(store, table, ID, NEXT, 1 << 20);
