@@ -5,6 +5,7 @@ import static com.lucerna.exchange.registry.RequestChecks.checkRange;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -120,7 +121,8 @@ final class Ledger {
         if (request.amount() > wallet.balance()) {
             throw new RegistryRefusalException(
                     RefusalCode.INSUFFICIENT_FUNDS,
-                    "amount=" + request.amount() + " exceeds the wallet's balance=" + wallet.balance());
+                    "amount=" + Decimals.toCashAmount(request.amount()) + " exceeds the wallet's balance="
+                            + Decimals.toCashAmount(wallet.balance()));
         }
         database.executeUpdate(
                 "UPDATE wallets SET balance = balance - ? WHERE account_id = ?", request.amount(), request.accountId());

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,8 @@ final class WebServer implements AutoCloseable {
     private final EventLoopGroup eventLoops;
 
     WebServer(InetSocketAddress address, SslContext tls, WebSettings settings, Caller.Policy policy, WebApi api) {
+        // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         eventLoops = new MultiThreadIoEventLoopGroup(
                 settings.threadCount(), new DefaultThreadFactory("web", true), EpollIoHandler.newFactory());
         var binding = new ServerBootstrap()

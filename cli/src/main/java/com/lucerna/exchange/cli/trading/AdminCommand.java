@@ -10,7 +10,9 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -71,6 +73,9 @@ public final class AdminCommand implements Subcommand {
 
         @Override
         public void run() {
+            if (Collections.min(keyIds) < Limits.ADMIN_KEY_ID) {
+                throw new UserInputException("key=" + Collections.min(keyIds) + " must be at least 1");
+            }
             Deployment deployment = deploymentOption.loadDeployment();
             keyIds.forEach(keyId -> System.out.println(formatKey(DeploymentClients.deriveApiKey(deployment, keyId))));
         }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.io.PrintWriter;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -64,10 +65,19 @@ abstract class ClientCommand implements Callable<Integer> {
     /** Prints {@code message} if the command succeeded and the reject code otherwise, and returns the exit code. */
     final int reportResult(CommandResult result, String message) {
         if (!result.isOk()) {
-            return reportFailure("rejected: " + result.code(), EXIT_REJECTED);
+            return reportFailure("rejected: " + result.code() + suggestRemedy(result.code()), EXIT_REJECTED);
         }
         getOutput().println(message);
         return 0;
+    }
+
+    private String suggestRemedy(ResultCode code) {
+        return switch (code) {
+            case NOT_PERMITTED -> "; key " + getKeyId() + " lacks the scope for this command";
+            case NO_MARK_PRICE -> "; the market needs an index price, see 'lucerna price'";
+            case INSUFFICIENT_MARGIN -> "; see 'lucerna account' and 'lucerna deposit'";
+            default -> "";
+        };
     }
 
     private int reportFailure(String message, int exitCode) {

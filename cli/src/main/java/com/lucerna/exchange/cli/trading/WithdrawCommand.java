@@ -3,8 +3,10 @@ package com.lucerna.exchange.cli.trading;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.config.Subcommand;
 import java.math.BigDecimal;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -16,10 +18,15 @@ public final class WithdrawCommand extends TraderCommand implements Subcommand {
 
     @Override
     int runCommand(ExchangeClient client) {
+        ExchangeStatistics statistics = client.getStatistics();
+        long toAnchorMs = statistics.epochAnchorTimeMs() - statistics.timeMs();
+        long remainingMs = Math.max(toAnchorMs, Math.floorMod(toAnchorMs, statistics.epochLengthMs()));
         CommandResult result = client.withdraw(Decimals.toCashUnits(amount));
         return reportResult(
                 result,
                 "withdrew " + amount.toPlainString() + "; the lifetime total is "
-                        + Decimals.toCashAmount(result.value()).toPlainString());
+                        + Decimals.toCashAmount(result.value()).toPlainString()
+                        + "\n'lucerna claim' pays it after the next checkpoint, in about "
+                        + Duration.ofMillis(remainingMs).toSeconds() + " s");
     }
 }

@@ -12,8 +12,7 @@ import picocli.CommandLine.Option;
 /** Runs one gateway until the process is told to stop, and then drains it. */
 @Command(
         name = "gateway",
-        description =
-                "Runs a gateway in the foreground. On SIGTERM or Ctrl-C it first moves its clients to the others.")
+        description = "Run a gateway in the foreground. On SIGTERM or Ctrl-C it first moves its clients to the others.")
 public final class GatewayCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.web;
 
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Hmac;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,7 +30,7 @@ import tools.jackson.databind.node.MissingNode;
 abstract class WebConnection {
     static final int MAX_REPLY_BYTES = 64 << 10;
 
-    final ApiKey key;
+    private final Hmac hmac;
     final String webKey;
     final InetSocketAddress address;
 
@@ -50,7 +51,7 @@ abstract class WebConnection {
     record Transport(Bootstrap bootstrap, SslContext tls) {}
 
     WebConnection(Transport transport, InetSocketAddress address, ApiKey key) {
-        this.key = key;
+        hmac = key.createHmac();
         this.address = address;
         webKey = key.computeWebKey();
         bootstrap = transport.bootstrap().clone().handler(new ChannelInitializer<>() {
@@ -121,7 +122,7 @@ abstract class WebConnection {
     }
 
     final String computeSignature(String query) {
-        return HexFormat.of().formatHex(key.sign(query.getBytes(StandardCharsets.US_ASCII)));
+        return HexFormat.of().formatHex(hmac.computeTag(query.getBytes(StandardCharsets.US_ASCII)));
     }
 
     private void failPendingCalls() {

@@ -22,6 +22,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class WebLoad implements AutoCloseable {
         history = new HistoryChecker(plan.getMarkets().size(), context.getViolations());
         recorder = new LoadRecorder(context.getWorkload());
         random = plan.getStreams().createStream(Purpose.WEB, workerIndex);
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Roles roles = plan.getRoles();
         if (workerIndex < roles.getWebTraderCount()) {
             var transport = new WebConnection.Transport(

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 /** Lists registered checkpoints. */
 @Command(
         name = "checkpoints",
-        description = "Lists the latest registered checkpoints, verifies their signatures, and shows the vault.")
+        description = "List the latest registered checkpoints, verify their signatures, and show the vault.")
 public final class CheckpointsCommand extends RegistryClientCommand {
     @Option(names = "--last", paramLabel = "COUNT", description = "The number of epochs to list. Default: 20.")
     private int epochCount = 20;
@@ -37,6 +37,9 @@ public final class CheckpointsCommand extends RegistryClientCommand {
             printLine("epoch=" + checkpoint.epoch() + " generation=" + checkpoint.generation() + " position="
                     + checkpoint.inputPosition() + " rules_version=" + checkpoint.rulesVersion() + " signers=" + signers
                     + " state_digest=" + checkpoint.stateDigest());
+        }
+        if (certificates.isEmpty()) {
+            printLine("no checkpoint is registered yet");
         }
         printLine("vault_balance=" + formatAmount(status.vaultBalance()) + " deposited_total="
                 + formatAmount(status.depositedTotal()) + " paid_total=" + formatAmount(status.paidTotal()));

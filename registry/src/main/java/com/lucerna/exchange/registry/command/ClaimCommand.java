@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 /** Claims an account's withdrawals. */
 @Command(
         name = "claim",
-        description = "Pays an account's checkpointed withdrawals into its wallet. Repeating it pays nothing more.")
+        description = "Pay an account's checkpointed withdrawals into its wallet. Repeating it pays nothing more.")
 public final class ClaimCommand extends AccountCommand {
     @Override
     void callRegistry(Registry registry) {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Deposits from a wallet. */
-@Command(name = "deposit", description = "Moves money from an account's wallet into the exchange.")
+@Command(name = "deposit", description = "Move money from an account's wallet into the exchange.")
 public final class DepositCommand extends AccountCommand {
     @Option(names = "--amount", required = true, paramLabel = "AMOUNT", description = "With at most 6 decimals.")
     private BigDecimal amount = BigDecimal.ZERO;

@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "proof",
         description =
-                "Verifies an account's withdrawal proof and its checkpoint's signatures locally, and prints the proof as JSON.")
+                "Verify an account's withdrawal proof and its checkpoint's signatures locally, and print the proof as JSON.")
 public final class ProofCommand extends AccountCommand {
     @Override
     void callRegistry(Registry registry) {

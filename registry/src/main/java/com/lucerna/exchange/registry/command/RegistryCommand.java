@@ -29,7 +29,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs the registry until the process is stopped. Every answer is already synced, so it needs no shutdown step. */
-@Command(name = "registry", description = "Runs the settlement registry in the foreground.")
+@Command(name = "registry", description = "Run the settlement registry in the foreground.")
 public final class RegistryCommand implements Subcommand, Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(RegistryCommand.class);
 

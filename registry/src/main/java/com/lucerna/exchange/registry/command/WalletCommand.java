@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Shows a wallet, and optionally funds it or exports its key. */
-@Command(name = "wallet", description = "Shows an account's simulated wallet, funds it, or exports its key.")
+@Command(name = "wallet", description = "Show an account's simulated wallet, fund it, or export its key.")
 public final class WalletCommand extends AccountCommand {
     @Option(
             names = "--fund",
