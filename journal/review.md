@@ -14,7 +14,7 @@ Each has a test that failed before the fix, unless its row says otherwise.
 | Subscribes shared the read budget and were `REJECTED` beyond it | After a burst of reads, such as book pages, the SDK dropped the subscription and a watched book stopped updating | Subscribes use the resend budget, so they are delayed | `ThrottleTest` |
 | The feed agent served any number of replays, of up to 131,072 records each, per 256 published slots | Repeated resumes could fill the pipeline and stop a follower's engine | After 4,096 replayed records the link is not read until the pipeline is empty | `FeedAgentTest` |
 | Only a scheduled epoch end freed log space | `DISK_FULL` for up to ten minutes. A single-order frame takes about 70 bytes, so 200,000/s of them exceed the default budget | The epoch ends early | `KnownFailuresTest` |
-| A gateway decoded frames of operators and relays without checking lengths | A malformed frame stopped the gateway | `OperatorFrames`, and `Frame` on the relay port | `LinkFuzzTest` |
+| A gateway decoded frames of operators and relays without checking lengths | A malformed frame stopped the gateway | `MessageLengths`, and `Frame` on the relay port | `LinkFuzzTest` |
 | Green did not check the version, kind and payload length of an imported entry | The process stopped, or logged an entry that nobody can execute | It closes the link | `ImportStreamTest` |
 | A follower read an entry header beyond the end of an append request | An exception other than the one that closes the link | A length check | `ReplicationTest` |
 | The status port had two threads and no timeout | Two stalled connections blocked `/health` and `/metrics` | Virtual threads and the registry's timeouts | `TelemetryServerTest` |
@@ -25,21 +25,33 @@ connection would lose the results in flight and could repeat without progress. T
 a third of the budget, which the reference load reaches in every ten-minute epoch (5 GB of 7.5); it now also requires
 that under 25% is free.
 
+## Fixed later
+
+These were found by reading. Their tests were written with the fixes, and were not run against the old code.
+[Anonymous clients](anonymous-clients.md) has the options.
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| No port limited connections or requests by source address | Fair shares of unauthenticated connections at the client, internal, web and registry ports, of web streams and anonymous calls, and of the registry's execution | `SourceQuotaTest`, `EpollNetworkTest`, `WebApiTest`, `RegistryServerTest` |
+| Anonymous web reads and subscribes used the administrator's key and the orders' thread | The observer key, which has no account; a thread for public data; concurrent depth reads are shared | `ObserverTest`, `WebApiTest` |
+| A depth subscription could ask for 1,000 levels every 20 ms in every market | Three tiers with their own least intervals and queries, and a budget for each account | `FeedTest` |
+| Stalled anonymous uploads held the registry's four permits for large bodies | Bodies are read without a thread or a permit, and a large one needs a certificate | `RegistryServerTest` |
+| Registry clients checked the host name and not the certificate's role | `RegistryTrustManager` | `RegistryServerTest` |
+| A timer's thread could run a web call's next stage | Timeouts are tasks of the session thread | None: no other thread is involved any more |
+| `BookSynchronizer` repeated a refused page at once | It waits 50 ms | `AsyncSessionTest` |
+| An `Error` on the SDK's thread left futures pending, as did closing the thread | Every request gets its outcome: unknown if it was sent, refused otherwise | `SessionThreadTest` |
+| The SDK trusted the lengths in a gateway's frames, and a gateway those in the engine's replies and events | `MessageLengths`, which both use; a malformed frame costs the link | `MessageLengthsTest`, `FeedTest`, `AsyncSessionTest` |
+
+Two more were found by measuring, in [the web API](web-api.md) and [single calls](single-calls.md): calls that waited for
+a login started in reverse order, and a list of open orders could exhaust a gateway's heap.
+
 ## Not fixed
 
-All were found by reading and have no test.
-
-| Finding | Effect | Possible fix |
-| --- | --- | --- |
-| No port limits connections or requests by source address | Anonymous clients can occupy a gateway's descriptors until the handshake and login timeouts, or the web API's one session thread | Limits in a proxy or firewall |
-| Anonymous web reads and subscribes use the administrator's key | Above 1,000 reads/s on a gateway, everyone's public REST reads and the administrator's reads get `RATE_LIMITED` | A key of its own, and a cache of depth |
-| A depth subscription may ask for 1,000 levels every 20 ms in every market | One client can load a follower's engine and a shard; log entries keep priority | A least interval that grows with the levels |
-| The registry reads four large bodies at a time, before it checks a signature | Stalled anonymous uploads delay a checkpoint of over 64 KiB by up to 30 s each | Client certificates for checkpoints |
-| Registry clients check the host name and not the certificate's role | A gateway's certificate for the same host passes as the registry's | A trust manager that checks the role |
-| `CompletableFuture.orTimeout` in the web API | If the timer fires just as the call completes, the timer's thread may run its next stage | Timeouts on the session thread |
-| `BookSynchronizer` repeats a refused page at once | A rate-limited client retries once per round trip | A timer in the SDK |
-| An `Error` on the SDK's thread ends it | Pending futures never complete | Fail them in the error handler |
-| The SDK trusts the lengths in a gateway's frames, and a gateway those inside the engine's replies | The SDK logs an exception; a gateway stops on a malformed depth reply | Checks like `OperatorFrames` |
+| Finding | Why it stays |
+| --- | --- |
+| Status ports have no limit by address | They have no authentication either, and belong on a private network |
+| An address that keeps the handshake queue full delays other logins by that queue, at most a quarter of the open-file limit | Established sessions are unaffected. A queue for each address would remove it |
+| A checkpoint whose withdrawal leaves exceed 64 MiB of JSON, about a million accounts, cannot be registered | It needs a binary or incremental upload |
 
 ## Checked without a finding
 
@@ -51,9 +63,3 @@ All were found by reading and have no test.
   requests (4,000) found nothing.
 - 104 variants of `lucerna.toml`, a cluster file, `settings.toml` and a workload (encodings, line ends, spacing, quoting)
   gave no misread and no crash. One message named a Jackson option and now names the expected type.
-
-## Follow-up
-
-Two of the open findings were then closed without a test of their own. The web API's timeouts now fire on the session
-thread. Public REST calls are limited to 500 a second at each gateway, half of the administrator's read budget; stream
-subscriptions are not.

@@ -1,0 +1,43 @@
+# Anonymous clients, and the master secret
+
+The [review](review.md) found that a client without a key could use up a gateway's descriptors, the web API's thread, the
+administrator's read budget and the registry's upload permits. Nothing here was chosen by a measurement, except where a
+figure is given.
+
+## Limits by address
+
+| Option | Verdict |
+| --- | --- |
+| A fixed number of connections for each address | Rejected. A proxy or a load generator holds 10,000 at one gateway, and a limit above that protects nothing |
+| The same, with a list of trusted addresses | Rejected. The default would break a proxy, and the list is one more thing to get wrong |
+| Evict the oldest unauthenticated connection | Rejected. In a login storm the oldest is the one about to finish, so nobody finishes |
+| A pool in which the largest holder gives way to others and never to itself | Chosen. One address can use everything, and no address can lock another out |
+
+`SourceQuota` is that pool, for connections at three kinds of port and for web streams. A connection leaves its address's
+count when it authenticates, so the clients of a proxy are not evicted together. Anonymous web calls follow the same idea
+in one-second windows. The registry refuses nothing for rate: it runs one request of each source at a time, which needs
+no new error code. It moved from the JDK's HTTP server to Netty, because that server has no hook at accept or close.
+
+## A key for public data
+
+A second genesis key would have changed the engine, the reference engine, the fixtures and every key id in the manual,
+and its budget would still be an account's. Key 0 exists only in the gateway: whoever holds the master secret can derive
+it, and its login is not logged.
+
+A cache of depth was the review's suggestion, but a cached read can miss an acknowledged order (P4). Callers that arrive
+during one read share the next instead, so a market costs at most one read for each round trip.
+
+## Depth
+
+A least interval for each subscription is not enough, because a shard made one query a market with the deepest level
+count at the shortest interval: one subscriber with 1 level at 20 ms and another with 1,000 at 500 ms gave 1,000 at 20 ms.
+Each tier now has its own query.
+
+## Rotating the master secret
+
+Gateways accept the keys of two secrets during a rotation. Reloading the files in a running gateway was considered. It
+would have to find and end the sessions, streams and cached credentials of the retired secret; a rolling restart ends
+them all, and draining already exists. A version inside the key id would have changed the replicated state.
+
+A rotation does not undo the leak of a gateway's whole directory, because its certificate lets its holder log in as any
+key at an operator. That needs certificate revocation, which does not exist.
