@@ -81,7 +81,9 @@ def run_audit() -> int:
         for seed, cases in enumerate(case_groups, arguments.seed)
     ]
     with ProcessPoolExecutor(arguments.clusters, multiprocessing.get_context("spawn")) as executor:
-        reports = list(executor.map(audit_cluster, runs))
+        # Queued runs would still start after SIGTERM, so only one batch is submitted at a time.
+        batches = [runs[index : index + arguments.clusters] for index in range(0, len(runs), arguments.clusters)]
+        reports = [report for batch in batches for report in executor.map(audit_cluster, batch)]
     faults = sum((report.faults for report in reports), Counter[str]())
     counters = sum((report.counters for report in reports), Counter[str]())
     violations = sum((report.violations for report in reports), Counter[str]())

@@ -24,8 +24,8 @@ Step = Literal["announced", "boundary", "blue_sealed", "green_sealed", "reported
 
 # Each step then lasts long enough for a fault to hit it. The gaps include this delay several times.
 _SYNC_DELAY_US = 25_000
-# Keeps COMMIT in blue while green's report has arrived.
-_COMMIT_DELAY_US = 150_000
+# The time from green's SEAL until blue has its report.
+_REPORT_DELAY_S = 0.075
 _FAULT_DURATION_S = 3
 # The header of an AbortRequest on the order port: block length, template, schema and version.
 _ABORT_REQUEST_HEADER = bytes((8, 178, 4, 1))
@@ -87,13 +87,13 @@ class HandoffMatrix:
 
     async def run_cases(self, cases: list[HandoffCase]) -> None:
         """After an abort, a second attempt with the same new cluster must succeed."""
-        for case in cases:
+        for case_number, case in enumerate(cases, 1):
             await self._steps.start_green(3)
             if not await self._attempt_handoff(case):
                 await self._attempt_handoff(HandoffCase("none", "boundary", True))
             if self._history.violations:
                 return
-            if case is cases[-1]:
+            if case_number == len(cases):
                 await self._check_restarted_blue()
             await self._steps.retire_blue()
 
@@ -110,6 +110,8 @@ class HandoffMatrix:
             async with fault:
                 if case.step != "announced":
                     self._set_sync_delay([*self._deployment.operators, *self._steps.green], 0)
+                for server in self._deployment.operators:
+                    server.machine.set_control("is_stalled", 0)
                 if case.stops_trading:
                     await self._scenarios.check_outage("P6", _FAULT_DURATION_S)
                 else:
@@ -141,10 +143,12 @@ class HandoffMatrix:
         kind = "COMMIT" if step in ("blue_committed", "green_active") else "SEAL"
         if step == "reported":
             await self._wait_for_entry(blue, "SEAL", announcement_id)
-            self._set_sync_delay(blue, _COMMIT_DELAY_US)
+            # Blue appends COMMIT, but cannot commit it before the fault has begun.
+            for server in blue:
+                server.machine.set_control("is_stalled", 1)
         await self._wait_for_entry(servers, kind, announcement_id)
         if step == "reported":
-            await asyncio.sleep(_COMMIT_DELAY_US / 2e6)
+            await asyncio.sleep(_REPORT_DELAY_S)
 
     async def _wait_for_entry(self, servers: list[Server], kind: str, announcement_id: int) -> None:
         """Follows the servers' logs, because their status is up to 100 ms old."""

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.PortRedirects;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,7 +29,7 @@ public final class HttpRegistry implements Registry, AutoCloseable {
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public HttpRegistry(URI baseUri, SSLContext sslContext) {
-        this.baseUri = baseUri.resolve("/v1/");
+        this.baseUri = PortRedirects.loadForThisProcess().redirect(baseUri).resolve("/v1/");
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.transport;
 
+import com.lucerna.exchange.config.PortRedirects;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -37,8 +38,7 @@ public final class EpollNetwork implements Network {
             new SourceQuota<>(Math.clamp(MAX_SOCKET_COUNT / 4, 1, 1 << 14));
 
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
-    private static final PortRedirects PORT_REDIRECTS =
-            PortRedirects.parse(System.getProperty(PortRedirects.PROPERTY, ""));
+    private static final PortRedirects PORT_REDIRECTS = PortRedirects.loadForThisProcess();
     private static final int MAX_TASKS_PER_POLL = 16;
 
     private record Timer(long deadlineNs, Runnable action) {}

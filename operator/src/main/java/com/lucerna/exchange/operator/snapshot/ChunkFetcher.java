@@ -23,7 +23,7 @@ final class ChunkFetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFetcher.class);
     private static final int MAX_REQUESTS_PER_PEER = 6;
     /** The time without a reply after which a peer's requests go to the other holders. */
-    private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final SnapshotManifest manifest;
     private final List<SnapshotPeer> peers;

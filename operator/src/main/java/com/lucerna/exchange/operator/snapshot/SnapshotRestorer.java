@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotRestorer {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRestorer.class);
     private static final long SELECTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long MANIFEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long IO_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     /** Longer than a link's timeout, after which its requests move to other peers. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
     /** The longest wait, after a start, for the first summaries of this cluster's peers. */
@@ -97,7 +97,7 @@ final class SnapshotRestorer {
             return 1;
         } catch (UncheckedIOException e) {
             closeLoader();
-            deadlineNs = context.clock().nanoTime() + MANIFEST_TIMEOUT_NS;
+            deadlineNs = context.clock().nanoTime() + IO_RETRY_INTERVAL_NS;
             throw e;
         }
     }
@@ -181,7 +181,7 @@ final class SnapshotRestorer {
                 .filter(peer -> peer.getSummary().hasSnapshot(header.checkpoint()))
                 .toList();
         requestedHeader = header;
-        deadlineNs = context.clock().nanoTime() + MANIFEST_TIMEOUT_NS;
+        deadlineNs = context.clock().nanoTime() + ChunkFetcher.STALL_TIMEOUT_NS;
         holders.get(Math.floorMod(manifestRequestCount++, holders.size()))
                 .sendRequest(header.getEpoch(), SnapshotFrame.MANIFEST_INDEX);
     }

@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KnownFailuresTest {
     private static final long LONG_EPOCH_MS = 15_000;
 
+    /** A snapshot summary with a certificate is longer than this, and the entries of an idle exchange are shorter. */
+    private static final int MIN_SUMMARY_BYTES = 500;
+
     @ParameterizedTest(name = "hasFlippedBit={0}")
     @ValueSource(booleans = {false, true})
     void acknowledgedOrdersSurvivePowerLossOfAllOperators(boolean hasFlippedBit) {
@@ -86,6 +89,34 @@ class KnownFailuresTest {
             simulation.runForMs(1_500);
             simulation.checkGap(Promise.P8, "a start while a peer is down", 300);
             startSecond.run();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void restoreDoesNotWaitForASnapshotPeerThatHasFrozen(int frozenIndex) {
+        assertPasses(3, 1_000, simulation -> {
+            OperatorServer restoring = listFollowers(simulation).getFirst();
+            Runnable restart = restoring.kill();
+            simulation.runForMs(1_500);
+            List<OperatorServer> holders = simulation.getActiveCluster().getOperators().stream()
+                    .filter(operator -> !operator.equals(restoring))
+                    .toList();
+            // The holder sends its summary, and then nothing more.
+            List<Runnable> resumes = new ArrayList<>();
+            simulation.environment.fabric().addObserver((source, target, _, _, length) -> {
+                if (resumes.isEmpty()
+                        && length > MIN_SUMMARY_BYTES
+                        && source.equals(holders.get(frozenIndex).getHost())
+                        && target.equals(restoring.getHost())) {
+                    resumes.add(holders.get(frozenIndex).pause());
+                }
+            });
+            restart.run();
+            simulation.runForMs(280);
+            assertThat(resumes).hasSize(1);
+            assertThat(restoring.createReport().execution().isLoaded()).isTrue();
+            resumes.getFirst().run();
         });
     }
 

@@ -1,7 +1,7 @@
-package com.lucerna.exchange.transport;
+package com.lucerna.exchange.config;
 
-import com.lucerna.exchange.config.UserInputException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,7 +10,8 @@ public record PortRedirects(Map<Integer, Integer> targetsByPort) {
     /** The system property with the redirects of a process, such as {@code 7011=40001,7016=40002}. */
     public static final String PROPERTY = "lucerna.redirect.ports";
 
-    static PortRedirects parse(String text) {
+    public static PortRedirects loadForThisProcess() {
+        String text = System.getProperty(PROPERTY, "");
         Map<Integer, Integer> targetsByPort = new HashMap<>();
         for (String item : text.isEmpty() ? new String[0] : text.split(",", -1)) {
             if (!item.matches("[0-9]{1,5}=[0-9]{1,5}")) {
@@ -22,7 +23,14 @@ public record PortRedirects(Map<Integer, Integer> targetsByPort) {
         return new PortRedirects(Map.copyOf(targetsByPort));
     }
 
-    InetSocketAddress redirect(InetSocketAddress address) {
+    public URI redirect(URI uri) {
+        Integer target = targetsByPort.get(uri.getPort());
+        return target == null
+                ? uri
+                : URI.create(uri.getScheme() + "://" + uri.getHost() + ":" + target + uri.getRawPath());
+    }
+
+    public InetSocketAddress redirect(InetSocketAddress address) {
         Integer target = targetsByPort.get(address.getPort());
         return target == null || address.isUnresolved() ? address : new InetSocketAddress(address.getAddress(), target);
     }
