@@ -131,7 +131,7 @@ class Deployment:
         machine = Machine(
             self._work_directory / "control" / name, [self.directory / kind / name for kind in ("data", "snapshots")]
         )
-        options = [_JAVA_OPTIONS, "-Dlucerna.spin.loops=", os.environ.get("LUCERNA_SERVER_OPTIONS", "")]
+        options = [_JAVA_OPTIONS, "-Dlucerna.cpu.placement=false", os.environ.get("LUCERNA_SERVER_OPTIONS", "")]
         if redirects := self._relay.open_listeners(name, remote_ports):
             options.append("-Dlucerna.redirect.ports=" + ",".join(f"{old}={new}" for old, new in redirects.items()))
         environment = {

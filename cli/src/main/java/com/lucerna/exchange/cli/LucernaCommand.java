@@ -2,6 +2,7 @@ package com.lucerna.exchange.cli;
 
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT)
 public final class LucernaCommand implements IVersionProvider {
     public static void main(String[] arguments) {
+        CpuPlacement.startForProcess();
         System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
     }
 

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,7 +80,7 @@ public record JavaLauncher(String classPath, String mainClass, List<String> jvmO
                         () -> {
                             try {
                                 Files.createDirectories(logFile.toAbsolutePath().getParent());
-                                return builder.start();
+                                return CpuPlacement.startProcess(builder);
                             } catch (IOException exception) {
                                 throw new UncheckedIOException("cannot start " + arguments, exception);
                             }

@@ -44,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(DeploymentBuilder.createDeployment(directory, plan), false);
     }
 
-    /** Stops later servers from spinning even if cores are spare, for clusters that share the machine. */
+    /** Stops later servers from taking CPUs of their own and from touching their heap ahead, for a light load. */
     public LocalCluster disableSpinning() {
         isSpinAllowed = false;
         return this;
@@ -94,13 +94,8 @@ public final class LocalCluster implements AutoCloseable {
     public void startNode(Node node) {
         if (findProcess(node).isEmpty()) {
             JavaLauncher build = launchers.getOrDefault(node, JavaLauncher.forThisBuild());
-            boolean isSpinning = isSpinAllowed
-                    && ServerOptions.hasSpareCores(
-                            deployment,
-                            Node.listOperators(deployment, listGenerations().getLast())
-                                    .size());
             Process process = new JavaLauncher(
-                            build.classPath(), build.mainClass(), ServerOptions.listOptions(node, isSpinning))
+                            build.classPath(), build.mainClass(), ServerOptions.listOptions(node, isSpinAllowed))
                     .withOptions(extraOptions.apply(node))
                     .withOptions(build.jvmOptions())
                     .startProcess(node.listArguments(deployment), deployment.getLogFile(node.getName()), isDetached);

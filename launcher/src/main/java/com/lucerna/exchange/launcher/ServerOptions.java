@@ -1,8 +1,6 @@
 package com.lucerna.exchange.launcher;
 
-import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.ExchangeConfig;
-import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,10 +10,8 @@ final class ServerOptions {
     /** Further options for every server, separated by spaces. */
     private static final String OPTIONS_VARIABLE = "LUCERNA_SERVER_OPTIONS";
 
-    private static final String SPIN_LOOPS = "consensus,engine,log-writer,shard";
-    private static final int SPIN_LOOPS_PER_OPERATOR = 3;
-    /** Cores left for clients, feeds, snapshots and the kernel. */
-    private static final int RESERVED_CORE_COUNT = 12;
+    /** Smaller machines start too slowly if every server touches its heap ahead. */
+    private static final int MIN_PRE_TOUCH_CPU_COUNT = 16;
 
     private ServerOptions() {}
 
@@ -25,14 +21,17 @@ final class ServerOptions {
         if (node.kind() == Node.Kind.REGISTRY) {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx1g"));
         } else {
-            options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-Xmx2g"));
-            if (isSpinning) {
-                options.addAll(List.of(
-                        "-Xms512m", "-XX:+AlwaysPreTouch", "-D" + AgentLoop.SPIN_LOOPS_PROPERTY + "=" + SPIN_LOOPS));
+            options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
+            if (isSpinning && Runtime.getRuntime().availableProcessors() >= MIN_PRE_TOUCH_CPU_COUNT) {
+                options.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
             }
         }
-        if (node.kind() == Node.Kind.GATEWAY) {
-            // Compiles cold branches too, so that a failover or handoff does not deoptimize the order path.
+        if (!isSpinning) {
+            options.add("-D" + CpuPlacement.ENABLED_PROPERTY + "=false");
+        }
+        if (node.kind() != Node.Kind.REGISTRY) {
+            // Compiles cold branches too, so that an epoch end, a failover or a handoff does not deoptimize the order
+            // path.
             options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
         }
         String extraOptions =
@@ -41,14 +40,5 @@ final class ServerOptions {
             options.addAll(List.of(extraOptions.split("\\s+", -1)));
         }
         return options;
-    }
-
-    /** Returns whether every loop on the order path can have a core of its own. */
-    static boolean hasSpareCores(Deployment deployment, int operatorCount) {
-        int shardCount = deployment.exchange().gateways().stream()
-                .mapToInt(ExchangeConfig.GatewayConfig::shardCount)
-                .sum();
-        return Runtime.getRuntime().availableProcessors()
-                >= operatorCount * SPIN_LOOPS_PER_OPERATOR + shardCount + RESERVED_CORE_COUNT;
     }
 }

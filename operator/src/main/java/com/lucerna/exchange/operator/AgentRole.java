@@ -3,6 +3,8 @@ package com.lucerna.exchange.operator;
 /** The agents of an {@link OperatorNode}. In production each has a thread. */
 public enum AgentRole {
     CONSENSUS,
+    /** Reads, decrypts, encrypts and writes for the consensus agent's links to the gateways. */
+    ORDER_PORT,
     ENGINE,
     FEED,
     /** Blocks on the snapshot volume. */

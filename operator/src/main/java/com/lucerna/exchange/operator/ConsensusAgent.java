@@ -8,6 +8,7 @@ import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.execution.PrefetchHints;
 import com.lucerna.exchange.operator.handoff.CandidateLinks;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
@@ -44,6 +45,7 @@ import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.OffloadedNetwork;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -79,9 +81,11 @@ final class ConsensusAgent implements Agent {
 
     private final OperatorSpec spec;
     private final Network network;
+    private final OffloadedNetwork orderNetwork;
     private final NanoClock clock;
     private final RaftLog log;
     private final Pipeline pipeline;
+    private final PrefetchHints.Writer hints;
     private final LogAppender appender;
     private final Sequencer sequencer;
     private final CommitWitnesses witnesses;
@@ -105,11 +109,13 @@ final class ConsensusAgent implements Agent {
     ConsensusAgent(
             OperatorSpec spec,
             OperatorEnvironment environment,
+            OffloadedNetwork orderNetwork,
             Pipeline pipeline,
             SnapshotService snapshots,
             RegistryFeed registry,
             AtomicBoolean isLogSpaceLow) {
         this.spec = spec;
+        this.orderNetwork = orderNetwork;
         this.pipeline = pipeline;
         this.snapshots = snapshots;
         this.isLogSpaceLow = isLogSpaceLow;
@@ -117,6 +123,7 @@ final class ConsensusAgent implements Agent {
         network = environment.networkFactory().apply(AgentRole.CONSENSUS);
         clock = environment.nanoClock();
         log = environment.log();
+        hints = pipeline.getHints().new Writer(log);
         logSpace = new LogSpace(environment.logFreeBytes(), environment.logBudgetBytes());
         logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), environment.epochClock(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, environment.getWaker(AgentRole.ENGINE));
@@ -165,22 +172,23 @@ final class ConsensusAgent implements Agent {
         reportUpdater = periodicReportUpdater;
         updateElectability();
         peers.startListening();
-        orderPort.startListening(network);
+        orderPort.startListening(orderNetwork);
     }
 
     @Override
     public int doWork() {
         long startNs = clock.nanoTime();
-        int workCount = network.poll();
+        int workCount = network.poll() + orderNetwork.poll();
         long nowNs = clock.nanoTime();
         workCount += appendEntries(nowNs) + raft.poll();
         workCount += executeEntries(nowNs);
-        verifier.sendHashes(nowNs, isHandoffUnderWay());
-        peers.flushLinks();
-
         workCount += releaser.releaseOutputs();
         publishStatus(nowNs);
         orderPort.flushLinks();
+
+        verifier.sendHashes(nowNs, isHandoffUnderWay());
+        peers.flushLinks();
+        hints.writeHints(raft.getCommitIndex());
         if (!orderStatus.isSameAs(feedStatus)) {
             feedStatus = orderStatus;
             reportUpdater.run();

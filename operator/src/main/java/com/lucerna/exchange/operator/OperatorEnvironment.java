@@ -19,7 +19,7 @@ import org.agrona.concurrent.NanoClock;
 /**
  * Everything outside an {@link OperatorNode}: real in a server, simulated in a test.
  *
- * @param networkFactory called once each for the consensus, feed and snapshot agents
+ * @param networkFactory called once each for the consensus, order port, feed and snapshot agents
  * @param wakerFactory returns what wakes the thread of an agent
  * @param log used by the consensus agent alone, like {@code logFreeBytes}; the caller runs its agents
  * @param logFreeBytes the unused part of {@code logBudgetBytes}

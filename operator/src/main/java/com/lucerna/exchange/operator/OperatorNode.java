@@ -12,6 +12,7 @@ import com.lucerna.exchange.operator.snapshot.RegistryPoller;
 import com.lucerna.exchange.operator.snapshot.SnapshotAgent;
 import com.lucerna.exchange.operator.snapshot.SnapshotContext;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.transport.OffloadedNetwork;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -45,7 +46,11 @@ public final class OperatorNode {
                 environment.nanoClock(),
                 environment.getWaker(AgentRole.CONSENSUS),
                 environment.metrics());
-        consensus = new ConsensusAgent(spec, environment, pipeline, snapshots, registry, isLogSpaceLow);
+        var orderNetwork = new OffloadedNetwork(
+                environment.networkFactory().apply(AgentRole.ORDER_PORT),
+                environment.getWaker(AgentRole.ORDER_PORT),
+                environment.getWaker(AgentRole.CONSENSUS));
+        consensus = new ConsensusAgent(spec, environment, orderNetwork, pipeline, snapshots, registry, isLogSpaceLow);
         var feed = new FeedAgent(
                 spec,
                 environment.networkFactory().apply(AgentRole.FEED),
@@ -59,6 +64,7 @@ public final class OperatorNode {
         consensus.startListening(reporter::updateReport);
         feed.startListening();
         agents.put(AgentRole.CONSENSUS, consensus);
+        agents.put(AgentRole.ORDER_PORT, orderNetwork.getAgent());
         agents.put(AgentRole.ENGINE, engine);
         agents.put(AgentRole.FEED, feed);
         agents.put(AgentRole.SNAPSHOT, snapshots);

@@ -39,9 +39,9 @@ final class Acceptor extends Selectable {
         if (address.isUnresolved()) {
             throw new UserInputException("cannot listen on address=" + address + ": the host name is unknown");
         }
-        Socket socket = Socket.newSocketStream();
-        attachSocket(socket);
         try {
+            Socket socket = SocketOptions.createSocket();
+            attachSocket(socket);
             socket.setReuseAddress(true);
             socket.setReusePort(kind == LinkKind.CLIENT);
             socket.bind(address);

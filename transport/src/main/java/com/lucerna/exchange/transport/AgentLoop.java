@@ -1,8 +1,9 @@
 package com.lucerna.exchange.transport;
 
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
+import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.lang.invoke.VarHandle;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -13,21 +14,12 @@ import org.agrona.concurrent.AgentTerminationException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one agent on its own thread. When {@code doWork} returns 0 the thread spins for a configured time, and then
- * blocks until {@link #wake()}, an event of its network, or a timeout.
+ * Runs one agent on its own thread. When {@code doWork} returns 0 the thread blocks until {@link #wake()}, an event of
+ * its network, or a timeout. While it has a CPU of its own it polls instead.
  */
 public final class AgentLoop implements AutoCloseable {
-    /**
-     * The system property that lists, separated by commas, the loops that spin before they block. An item matches the
-     * loops whose names contain it. Spinning saves a wake-up per hop but occupies a core, so it is off by default; the
-     * launcher sets it when cores are spare (journal/agent-idling.md).
-     */
-    public static final String SPIN_LOOPS_PROPERTY = "lucerna.spin.loops";
-
     /** The exit code of a process that an agent's exception stopped. */
     public static final int FAILURE_EXIT_CODE = 70;
-
-    private static final long DEFAULT_SPIN_NS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("lucerna.spin.us", 1000));
 
     /** The loop calls {@code doWork} again before it blocks, so a producer has nothing to do. */
     private static final int NOTIFIED = 0;
@@ -48,7 +40,7 @@ public final class AgentLoop implements AutoCloseable {
     private volatile @Nullable Thread thread;
     private @Nullable EpollNetwork network;
     private long maxBlockNs = TimeUnit.MILLISECONDS.toNanos(1);
-    private long spinNs;
+    private @Nullable CpuRequest cpuRequest;
 
     /** Creates a server's loop: an exception of its agent stops the process at once. */
     public AgentLoop(String name) {
@@ -64,10 +56,6 @@ public final class AgentLoop implements AutoCloseable {
         this.name = name;
         this.errorHandler = errorHandler;
         this.isDaemon = isDaemon;
-        boolean isSpinning = Arrays.stream(
-                        System.getProperty(SPIN_LOOPS_PROPERTY, "").split(","))
-                .anyMatch(item -> !item.isEmpty() && name.contains(item));
-        this.spinNs = isSpinning ? DEFAULT_SPIN_NS : 0;
     }
 
     /** Creates the only network of this loop, which the agent must poll in every duty cycle. The loop closes it. */
@@ -87,10 +75,10 @@ public final class AgentLoop implements AutoCloseable {
         return this;
     }
 
-    /** Sets how long the thread spins after its last work, overriding {@link #SPIN_LOOPS_PROPERTY}. */
-    public AgentLoop setSpinNs(long spinNs) {
+    /** Asks for a CPU of the thread's own whenever it is busy. That saves a wake-up for each message. */
+    public AgentLoop requestCpu(CpuRequest request) {
         checkNotStarted();
-        this.spinNs = spinNs;
+        cpuRequest = request;
         return this;
     }
 
@@ -134,6 +122,9 @@ public final class AgentLoop implements AutoCloseable {
 
     private void runAgent(Agent agent) {
         try {
+            if (cpuRequest != null) {
+                CpuPlacement.submitRequest(cpuRequest);
+            }
             agent.onStart();
             runUntilClosed(agent);
             agent.onClose();
@@ -147,11 +138,11 @@ public final class AgentLoop implements AutoCloseable {
     private void runUntilClosed(Agent agent) throws Exception {
         try {
             while (!isClosed) {
-                if (spinNs > 0) {
-                    spinUntilIdle(agent);
+                if (cpuRequest != null && cpuRequest.isPollingAllowed()) {
+                    pollWhileAllowed(agent, cpuRequest);
                 }
                 state.set(CHECKING);
-                if (agent.doWork() == 0 && !isClosed && state.compareAndSet(CHECKING, BLOCKED)) {
+                if (runDutyCycle(agent) == 0 && !isClosed && state.compareAndSet(CHECKING, BLOCKED)) {
                     block(
                             agent instanceof TimedAgent timed
                                     ? Math.min(maxBlockNs, timed.getDelayToNextTimerNs())
@@ -164,19 +155,22 @@ public final class AgentLoop implements AutoCloseable {
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
-    private void spinUntilIdle(Agent agent) throws Exception {
+    private void pollWhileAllowed(Agent agent, CpuRequest request) throws Exception {
         state.set(NOTIFIED);
-        long lastWorkNs = System.nanoTime();
-        while (!isClosed) {
-            if (agent.doWork() > 0) {
-                lastWorkNs = System.nanoTime();
-            } else if (System.nanoTime() - lastWorkNs < spinNs) {
-                // Lets a thread that was woken on this core run now instead of at the end of the time slice.
+        while (!isClosed && request.isPollingAllowed()) {
+            if (runDutyCycle(agent) == 0) {
+                // Kernel workers of this CPU run at once, and a hypervisor does not exit as it does on PAUSE.
                 Thread.yield();
-            } else {
-                return;
             }
         }
+    }
+
+    private int runDutyCycle(Agent agent) throws Exception {
+        int workCount = agent.doWork();
+        if (cpuRequest != null) {
+            cpuRequest.addWork(workCount);
+        }
+        return workCount;
     }
 
     private void block(long timeoutNs) {

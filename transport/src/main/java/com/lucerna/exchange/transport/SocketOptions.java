@@ -1,13 +1,17 @@
 package com.lucerna.exchange.transport;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import org.slf4j.LoggerFactory;
 
 /** The TCP settings of a connection. The constants are those of Linux, in {@code tcp(7)}. */
 final class SocketOptions {
     private static final int IPPROTO_TCP = 6;
+    private static final int TCP_CONGESTION = 13;
     private static final int TCP_USER_TIMEOUT = 18;
     private static final int TCP_KEEPIDLE = 4;
     private static final int TCP_KEEPINTVL = 5;
@@ -15,6 +19,22 @@ final class SocketOptions {
     private static final int INTERNAL_USER_TIMEOUT_MS = 15_000;
 
     private SocketOptions() {}
+
+    /**
+     * Creates a socket that does not use BBR, which is some systems' default. BBR paces a burst at the rate of the lull
+     * before it, and shrinks the window to four segments for 200 ms in every 10 s. Reno is the one algorithm that any
+     * user may choose. Accepted sockets inherit it.
+     */
+    static Socket createSocket() throws IOException {
+        Socket socket = Socket.newSocketStream();
+        try {
+            socket.setRawOpt(IPPROTO_TCP, TCP_CONGESTION, ByteBuffer.wrap("reno".getBytes(US_ASCII)));
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+        return socket;
+    }
 
     static void configureConnection(Socket socket, LinkKind kind) throws IOException {
         socket.setTcpNoDelay(true);

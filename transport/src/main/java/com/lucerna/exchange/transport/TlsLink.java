@@ -83,7 +83,7 @@ final class TlsLink extends Selectable implements Link {
             if (address.isUnresolved()) {
                 throw new IOException("the host name is unknown");
             }
-            initializeSocket(Socket.newSocketStream());
+            initializeSocket(SocketOptions.createSocket());
             getSocket().connect(address);
             setInterest(WRITABLE);
         } catch (IOException | RuntimeException e) {

@@ -18,13 +18,13 @@ class AgentLoopTest {
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-    @ParameterizedTest(name = "hasNetwork={0} spinNs={1}")
-    @CsvSource({"false, 0", "true, 0", "false, 5000", "true, 5000"})
-    void losesNoWakeUp(boolean hasNetwork, long spinNs) throws Exception {
+    @ParameterizedTest(name = "hasNetwork={0}")
+    @CsvSource({"false", "true"})
+    void losesNoWakeUp(boolean hasNetwork) throws Exception {
         var published = new AtomicInteger();
         var consumed = new Semaphore(0);
         try (var loop = new AgentLoop("test", failure::complete)) {
-            loop.setMaxBlockNs(TimeUnit.HOURS.toNanos(1)).setSpinNs(spinNs);
+            loop.setMaxBlockNs(TimeUnit.HOURS.toNanos(1));
             Network network = hasNetwork ? loop.createNetwork(CREDENTIALS) : null;
             loop.start(new FunctionAgent(() -> {
                 int workCount = published.getAndSet(0);

@@ -22,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -35,8 +34,8 @@ class EpollNetworkTest {
 
     private final List<Network> networks = new ArrayList<>();
     private final InetSocketAddress address = findFreeAddress();
-    private final Recorder server = new Recorder();
-    private final Recorder client = new Recorder();
+    private final LinkRecorder server = new LinkRecorder();
+    private final LinkRecorder client = new LinkRecorder();
 
     @AfterEach
     void closeNetworks() {
@@ -316,31 +315,6 @@ class EpollNetworkTest {
                     .as("closes: %s %s", server.closeReasons, client.closeReasons)
                     .isPositive();
             networks.forEach(Network::poll);
-        }
-    }
-
-    private static final class Recorder implements LinkListener {
-        final List<Link> links = new ArrayList<>();
-        final List<byte[]> frames = new ArrayList<>();
-        final List<String> closeReasons = new ArrayList<>();
-        Runnable onFrame = () -> {};
-
-        @Override
-        public void onOpen(Link link) {
-            links.add(link);
-        }
-
-        @Override
-        public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-            byte[] frame = new byte[length];
-            buffer.getBytes(offset, frame);
-            frames.add(frame);
-            onFrame.run();
-        }
-
-        @Override
-        public void onClose(Link link, String reason) {
-            closeReasons.add(reason);
         }
     }
 }

@@ -31,7 +31,7 @@ public final class TestExchange implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     /** Tests restart servers often and measure no speed, so they skip the compiler warm-up. */
-    static final List<String> FAST_START_OPTIONS = List.of("-Dlucerna.warmup=false", "-Dlucerna.spin.loops=");
+    static final List<String> FAST_START_OPTIONS = List.of("-Dlucerna.warmup=false", "-Dlucerna.cpu.placement=false");
 
     private static final long MILLION = 1_000_000;
     private static final int MAX_OPEN_ORDERS = 1_000_000;

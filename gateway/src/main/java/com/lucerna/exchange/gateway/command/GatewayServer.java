@@ -16,6 +16,7 @@ import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
+import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -136,7 +137,7 @@ final class GatewayServer implements AutoCloseable {
 
     private void startShards(Gateway gateway, int shardCount, TlsCredentials credentials) {
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-            var loop = new AgentLoop("gateway-shard-" + shardIndex);
+            var loop = new AgentLoop("gateway-shard-" + shardIndex).requestCpu(CpuRequest.forServer());
             resources.push(loop);
             GatewayShard shard = gateway.createShard(
                     shardIndex, loop.createNetwork(credentials), SystemNanoClock.INSTANCE, new SecureRandom());

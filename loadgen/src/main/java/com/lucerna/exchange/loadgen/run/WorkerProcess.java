@@ -7,6 +7,7 @@ import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.result.ProcessResult;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.worker.Progress;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -56,15 +58,19 @@ final class WorkerProcess implements AutoCloseable {
                 "--output=" + resultFile));
         arguments.addAll(workloadArguments);
         try {
-            process = new ProcessBuilder(JavaLauncher.forThisBuild()
+            process = CpuPlacement.startProcess(new ProcessBuilder(prependSetsid(JavaLauncher.forThisBuild()
                             .withOptions(listJvmOptions(context.plan(), topology))
-                            .createCommandLine(arguments))
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
+                            .createCommandLine(arguments)))
+                    .redirectError(ProcessBuilder.Redirect.INHERIT));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start workerIndex=" + workerIndex, e);
         }
         Thread.ofPlatform().daemon().name("worker-output-" + workerIndex).start(this::readProgress);
+    }
+
+    /** The kernel gives each session one share of CPU time, which the polling threads of all workers would dilute. */
+    private static List<String> prependSetsid(List<String> command) {
+        return Stream.concat(Stream.of("setsid"), command.stream()).toList();
     }
 
     Progress getProgress() {

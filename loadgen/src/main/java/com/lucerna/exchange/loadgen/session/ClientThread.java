@@ -14,13 +14,13 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.TimedAgent;
 import com.lucerna.exchange.transport.TlsCredentials;
+import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientThread implements AutoCloseable {
     private static final int MAX_QUEUED_TASK_COUNT = 1_024;
-    private static final long SPIN_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final RunContext context;
     private final AgentLoop loop;
@@ -66,7 +65,10 @@ public final class ClientThread implements AutoCloseable {
     public ClientThread(String name, RunContext context, boolean isSpinning) {
         this.context = context;
         Deployment deployment = context.deployment();
-        loop = new AgentLoop(name, failure::completeExceptionally).setSpinNs(isSpinning ? SPIN_NS : 0);
+        loop = new AgentLoop(name, failure::completeExceptionally);
+        if (isSpinning) {
+            loop.requestCpu(CpuRequest.forLoad());
+        }
         group = new SessionGroup(
                 loop.createNetwork(TlsCredentials.loadAuthority(deployment.getAuthorityCertificateFile())),
                 SystemNanoClock.INSTANCE,

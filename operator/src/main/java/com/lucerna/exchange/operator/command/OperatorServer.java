@@ -20,6 +20,7 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.TlsCredentials;
+import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.EnumMap;
@@ -66,6 +67,10 @@ final class OperatorServer {
                 writerLoop::wake,
                 backgroundLoop::wake,
                 getLoop(AgentRole.CONSENSUS)::wake);
+        writerLoop.requestCpu(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
+        getLoop(AgentRole.CONSENSUS).requestCpu(CpuRequest.forServer());
+        getLoop(AgentRole.ORDER_PORT).requestCpu(CpuRequest.forServer());
+        getLoop(AgentRole.ENGINE).requestCpu(CpuRequest.forServer());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
         node = new OperatorNode(
                 spec,
@@ -91,7 +96,8 @@ final class OperatorServer {
     }
 
     private AgentLoop getLoop(AgentRole role) {
-        return loops.computeIfAbsent(role, _ -> new AgentLoop(role.name().toLowerCase(Locale.ROOT)));
+        return loops.computeIfAbsent(
+                role, _ -> new AgentLoop(role.name().toLowerCase(Locale.ROOT).replace('_', '-')));
     }
 
     /** Starts the agents and the status port, and returns the latter. */

@@ -21,6 +21,7 @@ public final class EngineAgent implements Agent {
     private static final long GAUGE_INTERVAL_NS = 50_000_000;
 
     private final Pipeline pipeline;
+    private final PrefetchHints.Reader hints;
     private final FeedQueries feedQueries;
     private final NanoClock clock;
     private final Runnable wakeConsensus;
@@ -39,12 +40,14 @@ public final class EngineAgent implements Agent {
     private final Gauge restingOrders;
     private @Nullable StateMachine machine;
     private volatile @Nullable Engine sharedEngine;
+    private long executedIndex;
     private long nextGaugeUpdateNs;
     private boolean areGaugesStale;
 
     public EngineAgent(
             Pipeline pipeline, FeedQueries feedQueries, NanoClock clock, Runnable wakeConsensus, Metrics metrics) {
         this.pipeline = pipeline;
+        hints = pipeline.getHints().new Reader();
         this.feedQueries = feedQueries;
         this.clock = clock;
         this.wakeConsensus = wakeConsensus;
@@ -61,6 +64,7 @@ public final class EngineAgent implements Agent {
         int workCount = 0;
         for (Slot slot; workCount < MAX_SLOTS_PER_FEED_QUERY && (slot = pipeline.peekUnexecuted()) != null; ) {
             executeSlot(slot);
+            executedIndex = slot.index;
             pipeline.markExecuted();
             wakeConsensus.run();
             workCount++;
@@ -68,6 +72,9 @@ public final class EngineAgent implements Agent {
         areGaugesStale |= workCount > 0;
         if (areGaugesStale) {
             updateGaugesIfDue();
+        }
+        if (workCount == 0 && machine != null) {
+            workCount = hints.readHint(machine.getEngine(), executedIndex);
         }
         return workCount + answerFeedQuery();
     }

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pipeline {
     private static final int INITIAL_BUFFER_BYTES = 1024;
-    private static final int MAX_POOLED_COUNT = 256;
-    /** Pooled buffers are limited to this size divided by the number of slots in use. */
+    /** Bounds the pool. Each pooled buffer is also limited to this size divided by the number of slots in use. */
     private static final long MAX_POOLED_BYTES = 128L << 20;
     /** Outputs are several times larger than inputs, and their size is unknown until they are executed. */
     private static final long MAX_UNHASHED_INPUT_BYTES = 2 << 20;
@@ -25,6 +24,8 @@ public final class Pipeline {
     private final Cursor released = new Cursor();
     private final Cursor published = new Cursor();
 
+    private final PrefetchHints hints = new PrefetchHints();
+
     // The consensus agent's own state, in a separate object so that its writes do not evict the fields above.
     private final Accounting accounting = new Accounting();
 
@@ -33,6 +34,7 @@ public final class Pipeline {
         final Slot.Buffers placeholder = Slot.Buffers.create(0);
         long hashedCount;
         long reclaimedCount;
+        long pooledBytes;
         long unhashedInputBytes;
         long unreleasedOutputBytes;
     }
@@ -44,6 +46,11 @@ public final class Pipeline {
         for (int i = 0; i < slotCount; i++) {
             slots[i] = new Slot(accounting.placeholder);
         }
+    }
+
+    /** Returns the side channel for entries that cannot be submitted yet. */
+    public PrefetchHints getHints() {
+        return hints;
     }
 
     public boolean canSubmit() {
@@ -59,6 +66,7 @@ public final class Pipeline {
     public Slot claimSlot(Slot.Kind kind, long index, long term) {
         Slot slot = getSlot(submitted.getValue());
         Slot.Buffers pooled = accounting.pool.pollLast();
+        accounting.pooledBytes -= pooled == null ? 0 : pooled.getCapacityBytes();
         slot.buffers = pooled == null ? Slot.Buffers.create(INITIAL_BUFFER_BYTES) : pooled;
         slot.getOutput().clear();
         slot.kind = kind;
@@ -150,9 +158,10 @@ public final class Pipeline {
         while (accounting.reclaimedCount < publishedCount) {
             long usedCount = submitted.getValue() - accounting.reclaimedCount;
             Slot slot = getSlot(accounting.reclaimedCount++);
-            long maxBufferBytes = MAX_POOLED_BYTES / Math.max(usedCount, accounting.pool.size());
-            if (accounting.pool.size() < MAX_POOLED_COUNT && slot.buffers.getCapacityBytes() <= maxBufferBytes) {
+            int capacityBytes = slot.buffers.getCapacityBytes();
+            if (capacityBytes <= Math.min(MAX_POOLED_BYTES / usedCount, MAX_POOLED_BYTES - accounting.pooledBytes)) {
                 accounting.pool.addLast(slot.buffers);
+                accounting.pooledBytes += capacityBytes;
             }
             slot.buffers = accounting.placeholder;
         }

@@ -19,7 +19,7 @@ import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
-import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.OffloadedNetwork;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -74,7 +74,7 @@ public final class OrderPort extends FrameListener {
         nextStatusNs = nowNs;
     }
 
-    public void startListening(Network network) {
+    public void startListening(OffloadedNetwork network) {
         var own = spec.getOwnConfig();
         network.listen(new InetSocketAddress(own.host(), own.orderPort()), LinkKind.INTERNAL, this);
     }

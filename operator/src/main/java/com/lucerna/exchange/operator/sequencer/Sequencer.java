@@ -27,7 +27,7 @@ public final class Sequencer {
     private static final long ANNOUNCED_BATCH_INTERVAL_MS = 5;
 
     /** Beyond this, inputs wait and form a larger batch, which costs less and is not acknowledged any later. */
-    private static final int MAX_OUTSTANDING_PARTIAL_BATCHES = 32;
+    private static final int MAX_OUTSTANDING_PARTIAL_BATCHES = 64;
     /** Every batch runs one slice of pending work, so small batches would queue slices faster than they execute. */
     private static final int MAX_OUTSTANDING_SLICES = 6;
 

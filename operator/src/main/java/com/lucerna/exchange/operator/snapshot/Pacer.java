@@ -11,13 +11,17 @@ final class Pacer {
     private static final long MAX_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final NanoClock clock;
-    private final long bytesPerSecond;
+    private long bytesPerSecond;
     private long readyAtNs;
 
     Pacer(NanoClock clock, long bytesPerSecond) {
         this.clock = clock;
         this.bytesPerSecond = bytesPerSecond;
         readyAtNs = clock.nanoTime();
+    }
+
+    void raiseRate(long minBytesPerSecond) {
+        bytesPerSecond = Math.max(bytesPerSecond, minBytesPerSecond);
     }
 
     boolean isReady() {

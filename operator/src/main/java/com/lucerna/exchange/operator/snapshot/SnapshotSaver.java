@@ -19,6 +19,11 @@ final class SnapshotSaver {
     /** A save should take at most this fraction of an epoch, so that the engine can freeze at the next one. */
     private static final int EPOCH_FRACTION_DENOMINATOR = 3;
 
+    /** Withdrawals wait for the checkpoint, so a save that has lasted this long continues at a higher rate. */
+    private static final long LATE_SAVE_NS = TimeUnit.SECONDS.toNanos(20);
+
+    private static final long LATE_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
+
     private final SnapshotContext context;
     private final SnapshotStore store;
     private final BlockIo io;
@@ -86,6 +91,9 @@ final class SnapshotSaver {
                 finishSave(current);
             } else {
                 int blockBytes = io.writeChunkBlock(current.file(), chunk, chunkBuffer.byteArray(), writtenBytes);
+                if (context.clock().nanoTime() - current.startNs() > LATE_SAVE_NS) {
+                    current.pacer().raiseRate(LATE_BYTES_PER_SECOND);
+                }
                 current.pacer().consumeBytes(blockBytes);
                 writtenBytes += blockBytes;
             }

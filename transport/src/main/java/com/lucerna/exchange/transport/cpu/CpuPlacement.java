@@ -1,0 +1,200 @@
+package com.lucerna.exchange.transport.cpu;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets the affinity of every thread of this process, four times a second. A busy thread with a {@link CpuRequest} gets
+ * a CPU while the machine can spare one. All others run on the CPUs that no process has claimed. Several clusters can
+ * therefore share a machine with no configuration (journal/cpu-placement.md).
+ */
+public final class CpuPlacement {
+    /** With this system property set to {@code false}, no thread of the process polls and no affinity changes. */
+    public static final String ENABLED_PROPERTY = "lucerna.cpu.placement";
+
+    static final int INTERVAL_MS = 250;
+
+    private static final String MACHINE_NAMESPACE = "lucerna-cpu";
+    private static volatile CompletableFuture<Optional<CpuPlacement>> processPlacement =
+            CompletableFuture.completedFuture(Optional.empty());
+
+    private final String namespace;
+    private final BitSet allowedCpus;
+    private final Supplier<CpuTimes> timesReader;
+    private final WaitReader waitReader;
+    private final Queue<CpuGrant> grants = new ConcurrentLinkedQueue<>();
+    private Map<Integer, BitSet> masksByThreadId = Map.of();
+    /** The sample of the previous interval, if a thread needed a CPU then. */
+    private @Nullable CpuTimes previousTimes;
+
+    /** Reads the total time for which a thread of this process was runnable and not running. */
+    interface WaitReader {
+        long readWaitNs(int threadId) throws IOException;
+    }
+
+    CpuPlacement(String namespace, BitSet allowedCpus, Supplier<CpuTimes> timesReader, WaitReader waitReader) {
+        this.waitReader = waitReader;
+        this.timesReader = timesReader;
+        this.namespace = namespace;
+        this.allowedCpus = allowedCpus;
+    }
+
+    /**
+     * Starts placing the threads of this process, in the background so that a short command does not wait for it. Only a
+     * main method calls it: a library leaves affinity alone.
+     */
+    public static void startForProcess() {
+        if ("false".equals(System.getProperty(ENABLED_PROPERTY))
+                || Runtime.getRuntime().availableProcessors() < 2 * CpuChooser.MIN_UNCLAIMED_COUNT
+                || !System.getProperty("os.name").equals("Linux")) {
+            return;
+        }
+        ThreadFactory threads =
+                Thread.ofPlatform().name("cpu-placement").daemon().factory();
+        processPlacement = CompletableFuture.supplyAsync(
+                () -> {
+                    BitSet allowedCpus = SchedulerCalls.getAffinity(0);
+                    if (allowedCpus.cardinality() > Runtime.getRuntime().availableProcessors()) {
+                        // A container has a CPU quota, which polling would use up.
+                        return Optional.empty();
+                    }
+                    var placement =
+                            new CpuPlacement(MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, CpuTimes::readWaitNs);
+                    threads.newThread(placement::placeThreadsForever).start();
+                    return Optional.of(placement);
+                },
+                task -> threads.newThread(task).start());
+    }
+
+    /** Registers a request of the calling thread, until that ends. Without a started placement it is never granted. */
+    public static void submitRequest(CpuRequest request) {
+        processPlacement.join().ifPresent(placement -> placement.addRequest(request));
+    }
+
+    /** Starts a process that may use all CPUs of this one. It would otherwise inherit only the unclaimed CPUs. */
+    public static Process startProcess(ProcessBuilder builder) throws IOException {
+        Optional<CpuPlacement> placement = processPlacement.join();
+        return placement.isEmpty() ? builder.start() : placement.get().startUnconfinedProcess(builder);
+    }
+
+    void addRequest(CpuRequest request) {
+        grants.add(new CpuGrant(request, SchedulerCalls.getThreadId()));
+    }
+
+    synchronized Process startUnconfinedProcess(ProcessBuilder builder) throws IOException {
+        BitSet mask = SchedulerCalls.getAffinity(0);
+        SchedulerCalls.setAffinity(0, allowedCpus);
+        try {
+            return builder.start();
+        } finally {
+            SchedulerCalls.setAffinity(0, mask);
+        }
+    }
+
+    private void placeThreadsForever() {
+        try {
+            while (true) {
+                Thread.sleep(INTERVAL_MS);
+                applyMasks(updateGrants(), listThreadIds());
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LoggerFactory.getLogger(CpuPlacement.class).warn("Threads keep their present CPUs from now on", e);
+        }
+    }
+
+    /** Ends an interval, and returns the CPUs that are left to the threads without a grant. */
+    BitSet updateGrants() throws IOException {
+        CpuClaim.Table claims = CpuClaim.readTable(namespace);
+        for (CpuGrant grant : List.copyOf(grants)) {
+            try {
+                grant.updateActivity(claims, waitReader.readWaitNs(grant.getThreadId()));
+            } catch (IOException _) {
+                // The thread has ended.
+                grant.releaseCpu();
+                grants.remove(grant);
+            }
+        }
+        CpuTimes earlier = previousTimes;
+        CpuTimes latest = grants.stream().anyMatch(CpuGrant::needsCpu) ? timesReader.get() : null;
+        previousTimes = latest;
+        BitSet unclaimedCpus = getUnclaimedCpus(claims);
+        for (CpuGrant grant : grants) {
+            if (earlier != null && latest != null && grant.needsCpu()) {
+                claimCpu(
+                        grant,
+                        claims,
+                        CpuChooser.listCandidates(
+                                unclaimedCpus,
+                                grant.hasCpu() ? 0 : CpuChooser.getMinUnclaimedCount(allowedCpus.cardinality()),
+                                cpu -> latest.computeIdleShare(cpu, earlier)));
+                claims = CpuClaim.readTable(namespace);
+                unclaimedCpus = getUnclaimedCpus(claims);
+            }
+            grant.preventHalts(namespace);
+        }
+        // Processes with other allowed CPUs can claim all of this one's.
+        return unclaimedCpus.isEmpty() ? allowedCpus : unclaimedCpus;
+    }
+
+    private BitSet getUnclaimedCpus(CpuClaim.Table claims) {
+        var cpus = (BitSet) allowedCpus.clone();
+        cpus.andNot(claims.claimedCpus());
+        return cpus;
+    }
+
+    private void claimCpu(CpuGrant grant, CpuClaim.Table claims, List<Integer> candidates) throws IOException {
+        OptionalInt diskCpu = grant.findDiskCpu();
+        if (diskCpu.isPresent() && allowedCpus.get(diskCpu.getAsInt())) {
+            if (!candidates.isEmpty() || claims.claimedCpus().get(diskCpu.getAsInt())) {
+                grant.tryClaimCpu(namespace, diskCpu.getAsInt(), /* isExclusive= */ false);
+            }
+            return;
+        }
+        for (int cpu : candidates) {
+            if (grant.tryClaimCpu(namespace, cpu, /* isExclusive= */ true)) {
+                return;
+            }
+        }
+    }
+
+    /** Sets the affinity of those of {@code threadIds} that are new or whose CPUs have changed. */
+    synchronized void applyMasks(BitSet unclaimedCpus, int[] threadIds) {
+        Map<Integer, Integer> cpusByThreadId = new HashMap<>();
+        grants.forEach(grant -> grant.addThreads(cpusByThreadId));
+        Map<Integer, BitSet> newMasks = new HashMap<>();
+        for (int threadId : threadIds) {
+            BitSet mask = unclaimedCpus;
+            Integer cpu = cpusByThreadId.get(threadId);
+            if (cpu != null) {
+                mask = new BitSet();
+                mask.set(cpu);
+            }
+            if (mask.equals(masksByThreadId.get(threadId)) || SchedulerCalls.setAffinity(threadId, mask)) {
+                newMasks.put(threadId, mask);
+            }
+        }
+        masksByThreadId = newMasks;
+    }
+
+    private static int[] listThreadIds() throws IOException {
+        try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+            return tasks.mapToInt(task -> Integer.parseInt(task.getFileName().toString()))
+                    .toArray();
+        }
+    }
+}
