@@ -194,7 +194,8 @@ final class ConsensusAgent implements Agent {
             reportUpdater.run();
         }
 
-        workCount += candidates.serveCandidates(nowNs, raft.isRecovered(), raft.getRole() == RaftRole.LEADER);
+        workCount += candidates.serveCandidates(
+                nowNs, raft.isRecovered(), raft.getRole() == RaftRole.LEADER, isHandoffUnderWay());
         if (nowNs - nextLinkCheckNs >= 0) {
             runTimers(nowNs);
             workCount++;

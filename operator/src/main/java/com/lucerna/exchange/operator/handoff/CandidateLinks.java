@@ -65,12 +65,12 @@ public final class CandidateLinks extends FrameListener {
     }
 
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
-    public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader) {
+    public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
         int workCount = 0;
         for (int i = 0; i < candidates.size(); i++) {
             Candidate candidate = candidates.get(i);
             if (candidate.export != null && isRecovered) {
-                workCount += candidate.export.sendEntries(candidate.link);
+                workCount += candidate.export.sendEntries(candidate.link, nowNs, isHandoffUnderWay);
             }
             boolean isUrgent = candidate.progress.isReady && candidate.progress.announcementId != 0;
             if (nowNs - candidate.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {

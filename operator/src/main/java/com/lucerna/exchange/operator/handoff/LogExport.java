@@ -16,6 +16,8 @@ final class LogExport implements AutoCloseable {
     private static final long NO_INDEX = -1;
     private static final int MAX_ENTRIES_PER_CYCLE = 1024;
     private static final int MAX_BYTES_PER_CYCLE = 64 << 10;
+    /** A candidate that has caught up syncs once for each frame, on disks that it may share with this cluster. */
+    private static final long LIVE_INTERVAL_NS = 5_000_000;
 
     private final long streamId;
     private final RaftLog log;
@@ -31,6 +33,8 @@ final class LogExport implements AutoCloseable {
     private long sentBytes;
     private long byteLimit;
     private boolean isPruned;
+    private boolean isCaughtUp;
+    private long lastSendNs;
 
     LogExport(long streamId, long fromPosition, RaftLog log, Replica replica) {
         this.streamId = streamId;
@@ -50,8 +54,10 @@ final class LogExport implements AutoCloseable {
     }
 
     /** Sends a bounded run of entries, and returns the number of entries read. */
-    int sendEntries(Link link) {
-        if (isPruned || nextPosition > replica.getVerifiedPosition()) {
+    int sendEntries(Link link, long nowNs, boolean isUrgent) {
+        if (isPruned
+                || nextPosition > replica.getVerifiedPosition()
+                || (isCaughtUp && !isUrgent && nowNs - lastSendNs < LIVE_INTERVAL_NS)) {
             return 0;
         }
         if (nextIndex == NO_INDEX) {
@@ -68,6 +74,8 @@ final class LogExport implements AutoCloseable {
             visitEntry();
             readCount++;
         }
+        isCaughtUp = nextIndex > replica.getVerifiedIndex();
+        lastSendNs = nowNs;
         if (isPruned || !frame.isEmpty()) {
             frame.getEncoder().isPruned(FrameWriter.toFlag(isPruned));
             frame.sendFrame(link);

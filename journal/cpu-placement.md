@@ -1,0 +1,80 @@
+# Where threads run, and what an idle one does
+
+**Problem.** Each thread hop on the order path costs a wake-up if the consumer blocks, but everything must also work on
+two cores, and with two clusters on one machine.
+
+## First design: spin by name
+
+Loops named in a system property polled for 1 ms after their last work, unpinned, if the launcher counted enough cores.
+These figures come from a 32-core machine with a load average of 40 to 80.
+
+| TLS echo of 100 bytes on loopback, two runs | p50 (µs) | p99 (µs) |
+| --- | --- | --- |
+| The server blocks | 40, 50 | 748, 689 |
+| The server spins | 20, 22 | 78, 75 |
+
+With the reference mix on a small state, the acknowledgment p50 was 89 ms blocking, 48 ms with `onSpinWait` and 4.8 ms
+with `Thread.yield`, one run each under different competing load. Yielding was kept.
+
+## What steal is
+
+I had treated steal as noise from other tenants. Most of it was ours. On a busy host, 26 threads that never blocked lost
+1.5% of their time, while the reference run lost 15%. A virtual CPU that halts must wait for the host's scheduler each
+time it wakes, and one sync wakes up to two of them twice: the one that takes the disk's interrupt, and the writer's.
+
+Three writers of 4 KiB with `O_DIRECT | O_DSYNC` in C, three rounds; the time until two of three hold an entry, in µs:
+
+| Writers | p50 | p99 |
+| --- | --- | --- |
+| Unpinned | 367, 382, 446 | 627, 1,062, 1,365 |
+| All on the interrupt's CPU | 268, 279, 329 | 485, 763, 881 |
+| The same, with a yielding thread there | 238, 239, 293 | 459, 496, 678 |
+| Linux AIO, polled from three CPUs | 311, 329, 360 | 729, 741, 744 |
+| The same, with a yielding thread on the interrupt's CPU | 300, 302, 304 | 527, 558, 660 |
+| The same with two writers, as if the third log lagged | 245, 246, 265 | 451, 501, 5,827 |
+| Started together at a barrier, one round | 631 | 3,175 |
+
+So asynchronous I/O gains nothing over a blocking thread in the right place, and was not built. io_uring takes the same
+path through the block layer. For sockets it would save only the entry into the kernel: an empty `epoll_wait` costs
+0.2 µs, against 6 to 11 µs for a `send`.
+
+## Options on a running cluster
+
+One run with 40,300 sessions, 2 million orders and 200,000/s, on 28 CPUs. A script changed the setting every 4 s. The
+figures are medians over the seconds, in ms; the host was busy.
+
+| Setting | p50 | p99 | Steal (CPUs) |
+| --- | --- | --- | --- |
+| Spinning, unpinned | 1.92 | 14.3 | 0.68 |
+| Pinned, writers on the interrupt's CPU | 1.15 | 6.1 | 0.54 |
+| The same, with a yielding thread there | 0.80 | 5.4 | 0.46 |
+
+Other comparisons of the same kind:
+
+| Change | Result |
+| --- | --- |
+| A yielding thread on every CPU, nothing pinned | Steal 0.86 → 0.18 CPUs, p50 2.0 → 1.6 ms. The disk's tail was worse in two rounds of three |
+| The same without yielding | p50 7.2 ms: a woken thread of another session does not preempt an idle-priority one |
+| One yielding thread on the disk's CPU instead of one for each operator | Mean sync 186-218 µs against 229-354 |
+| None there | 313-779 µs against 355-464, on a busy host |
+| `SCHED_FIFO`, or a slice of 100 µs, for the writers | No difference |
+| The final design turned off, on a quiet host (another run) | p50 1.73 and p99 7.9 ms, against 0.51 and 1.66 |
+
+## Decision: claims at run time
+
+A static plan in the launcher would collide with a second cluster, and would not reach systemd units. Instead a busy
+thread claims a CPU by binding an abstract socket, which needs no privilege and no file, and dies with its process.
+
+What went wrong on the way:
+
+- **The shared CPUs starved.** At the first epoch end, consensus threads stalled for 78 to 317 ms, and one run had an
+  election. Traces of context switches showed three causes that fed each other: page faults of the first snapshot filled
+  the five shared CPUs; a deoptimized hot thread waited for the compile queue's lock, held by a preempted compiler; and a
+  ZGC safepoint took 115 ms because the VM thread was preempted. The engine now faults that memory in ahead, operators
+  compile cold branches, and `-XX:-ZProactive` and a better buffer pool make collections rare.
+- **All servers in one session.** The kernel's autogroups give each session one share, so I put all servers into one to
+  make their shared threads equal. Then 24 polling threads split that share, and a kernel thread that woke on a claimed
+  CPU kept it for up to 103 ms each second. Each process has its own session again.
+- **Kernel threads settle on claimed CPUs,** because they are the only tasks that the balancer may move there. A thread
+  that waits over 1.5 ms in 250 ms now exchanges its CPU.
+- **An idle-priority halt preventer** could delay a safepoint without bound. It has normal priority and yields.
