@@ -88,8 +88,8 @@ final class LimitsTest extends ScenarioSupport {
             return order.encodeCommand();
         });
         reportPrice(1, 95);
-        assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(128);
-        assertThat(driver.drainPendingWork()).isEqualTo(9);
+        assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(512 / 16);
+        assertThat(driver.drainPendingWork()).isEqualTo(37);
 
         driver.advanceTime(2000);
         assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(1200 - 16);

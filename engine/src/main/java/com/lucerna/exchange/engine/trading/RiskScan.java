@@ -17,11 +17,11 @@ final class RiskScan {
     private static final int SCANNING = 1;
     private static final int RANKING = 2;
     private static final int FIRST_ACCOUNT_ID = 2;
-    private static final int SLICE_BUDGET = 1_024;
+    private static final int SLICE_BUDGET = 2_048;
     private static final int SETTLE_COST = 4;
-    private static final int RANK_COST = 4;
-    private static final int ORDER_COST = 8;
-    private static final int STEP_COST = 8;
+    private static final int RANK_COST = 3;
+    private static final int ORDER_COST = 12;
+    private static final int STEP_COST = 12;
     private static final long MAX_SCORE_FACTOR = 1_000_000_000;
 
     private final ExchangeState state;

@@ -12,7 +12,7 @@ import com.lucerna.exchange.protocol.sbe.TriggerKind;
 
 /** Fires stop and take-profit orders in bounded slices. */
 final class Triggers {
-    private static final int SLICE_BUDGET = 2_048;
+    private static final int SLICE_BUDGET = 512;
     private static final int ORDER_COST = 16;
     private static final int STEP_COST = 8;
 

@@ -22,7 +22,7 @@ final class OrderEntry {
     private static final int MAX_OPEN_ORDERS = 1 << 28;
     private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
     private static final int MAX_RESTING_REDUCE_ONLY_ORDERS = 32;
-    private static final int TRIGGER_BUDGET = 2048;
+    private static final int TRIGGER_BUDGET = 512;
     private static final int TRIGGER_COST = 16;
     private static final int STEP_COST = 8;
 

@@ -10,11 +10,11 @@ import java.util.List;
 
 /** Visits the accounts in slices: settles funding, starts liquidations and ranks positions for deleveraging. */
 final class RiskScan {
-    private static final int SLICE_BUDGET = 1024;
+    private static final int SLICE_BUDGET = 2048;
     private static final int FIRST_ACCOUNT_ID = 2;
-    private static final int RANKING_COST = 4;
+    private static final int RANKING_COST = 3;
     private static final int SETTLEMENT_COST = 4;
-    private static final int STEP_COST = 8;
+    private static final int STEP_COST = 12;
 
     private enum Phase {
         IDLE,
