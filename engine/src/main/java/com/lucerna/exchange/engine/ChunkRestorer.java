@@ -41,7 +41,7 @@ final class ChunkRestorer implements EngineRestorer {
 
     @Override
     public int maintainMemory() {
-        return state.store.populateAhead();
+        return loader.runSharedTask() ? 1 : state.store.populateAhead();
     }
 
     @Override

@@ -7,7 +7,7 @@ public interface EngineRestorer extends AutoCloseable {
     /**
      * Loads the next chunk. The caller has checked the chunk against the state digest.
      *
-     * @throws StateFormatException if the chunk is malformed, out of order or of an unknown version
+     * @throws StateFormatException if this or an earlier chunk is malformed, out of order or of an unknown version
      */
     void addChunk(DirectBuffer chunk, int offset, int length);
 
@@ -19,8 +19,8 @@ public interface EngineRestorer extends AutoCloseable {
     Engine finishRestore();
 
     /**
-     * Like {@link Engine#maintainMemory()}, but any number of threads may call it at once. Page faults can take more time
-     * than all other work of a restore.
+     * Like {@link Engine#maintainMemory()}, but any number of threads may call it at once. They also take over parts of
+     * the decoding and linking, with the same result. Up to 5 threads help.
      */
     default int maintainMemory() {
         return 0;

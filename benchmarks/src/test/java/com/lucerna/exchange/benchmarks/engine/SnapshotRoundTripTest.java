@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class SnapshotRoundTripTest {
     private final BatchLog log = new BatchLog();
     private final ExchangeDriver driver = new ExchangeDriver(log);
-    private final Workload workload = new ExchangeCoreWorkload(driver, 1, 100_000);
+    private final Workload workload = new ExchangeCoreWorkload(driver, 1, 200_000);
 
     @BeforeEach
     void preloadBooks() {

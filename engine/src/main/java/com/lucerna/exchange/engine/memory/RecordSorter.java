@@ -31,14 +31,20 @@ public final class RecordSorter {
     private int entryCount;
     private int cursor;
 
-    /** Prepares to list the indexes from 1 to {@code indexLimit - 1}. It invalidates the store's previous sorter. */
-    public RecordSorter(Store store, int indexLimit, IntToLongFunction keyByIndex) {
+    /**
+     * Prepares to list the indexes from 1 to {@code indexLimit - 1}, of which at most {@code maxCount} have a key. It uses
+     * the sort buffer after the space for {@code precedingCount} records, which must be reserved.
+     */
+    public RecordSorter(Store store, int precedingCount, int maxCount, int indexLimit, IntToLongFunction keyByIndex) {
         this.indexLimit = indexLimit;
         this.keyByIndex = keyByIndex;
         indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(indexLimit);
-        store.getSortBuffer().ensureUsed((long) indexLimit * BYTES_PER_RECORD);
-        entriesAddress = store.getSortBuffer().getAddress();
-        spareAddress = entriesAddress + (long) indexLimit * Long.BYTES;
+        entriesAddress = store.getSortBuffer().getAddress() + (long) precedingCount * BYTES_PER_RECORD;
+        spareAddress = entriesAddress + (long) maxCount * Long.BYTES;
+    }
+
+    public static void reserveBuffer(Store store, long recordCount) {
+        store.getSortBuffer().ensureUsed(recordCount * BYTES_PER_RECORD);
     }
 
     /** Returns the next index, or {@link Table#NO_INDEX} after the last. */

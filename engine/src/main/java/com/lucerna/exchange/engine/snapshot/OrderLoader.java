@@ -1,108 +1,80 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.memory.Prefetcher;
-import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ConditionRecord;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
-import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.PositionRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
 
-/** Restores orders. They are handled in groups, so that the cache misses of a group overlap. */
-final class OrderLoader {
-    private static final int GROUP_SIZE = 128;
+/**
+ * Restores orders. Chunks of open orders are decoded several at a time, while the previous ones are linked to their
+ * positions; the books' queues and the indexes are then built side by side.
+ */
+final class OrderLoader implements AutoCloseable {
+    private static final int MAX_PENDING_CHUNK_COUNT = 4;
+    private static final int QUEUE_TASK_COUNT = 4;
 
     private final ExchangeState state;
     private final Table orders;
-    private final Accounts accounts;
     private final ChunkBuffer buffer;
-    private final Prefetcher prefetcher = new Prefetcher();
-    private final PrefetchQueue queue = new PrefetchQueue();
-    private final long[] group = new long[GROUP_SIZE];
-    private final int[] levelIds = new int[GROUP_SIZE];
-    private final long[] firstKeyByMarketId = new long[EngineLimits.MAX_MARKET_ID + 1];
-    private long lastOpenOrderId;
+    private final SharedTasks sharedTasks;
+    private final OrderLinker linker;
+    private final List<ChunkBuffer> pendingBuffers = new ArrayList<>();
+    private final List<Runnable> pendingTasks = new ArrayList<>();
+    private int firstUnlinkedIndex = 1;
+    private int firstUndecodedIndex = 1;
 
-    OrderLoader(ExchangeState state, ChunkBuffer buffer) {
+    OrderLoader(ExchangeState state, ChunkBuffer buffer, SharedTasks sharedTasks) {
         this.state = state;
         this.buffer = buffer;
+        this.sharedTasks = sharedTasks;
         orders = state.knownOrders.table;
-        accounts = state.accounts;
+        linker = new OrderLinker(state);
     }
 
-    /** Decodes orders that arrive by ascending id, which is also the order of each position's lists. */
-    void loadOpenOrders(int recordCount) {
-        state.knownOrders.orderById.reserveBuckets(orders.getRecordCount() + recordCount);
-        for (int loadedCount = 0; loadedCount < recordCount; loadedCount += GROUP_SIZE) {
-            int groupSize = Math.min(GROUP_SIZE, recordCount - loadedCount);
-            for (int i = 0; i < groupSize; i++) {
-                group[i] = decodeOrder();
-                long orderId = OrderRecord.ORDER_ID.get(group[i]);
-                buffer.checkField(orderId > lastOpenOrderId && OrderRecord.isOpen(group[i]), "orderId", orderId);
-                lastOpenOrderId = orderId;
-            }
-            linkGroup(groupSize);
+    /** Takes a chunk of open orders whose header is valid. A later call may be the one that reports a malformed record. */
+    void addOpenOrders(DirectBuffer chunk, int offset, int length) {
+        if (pendingBuffers.size() == pendingTasks.size()) {
+            pendingBuffers.add(new ChunkBuffer());
         }
-    }
-
-    /** Indexes the open orders after the last one, when the id index has its final size and splits no bucket. */
-    void indexOpenOrders() {
-        for (int firstIndex = 1; firstIndex < orders.getIndexLimit(); firstIndex += GROUP_SIZE) {
-            int endIndex = Math.min(firstIndex + GROUP_SIZE, orders.getIndexLimit());
+        ChunkBuffer source = pendingBuffers.get(pendingTasks.size());
+        source.loadChunk(chunk, offset, length);
+        int firstIndex = orders.getIndexLimit();
+        for (int i = ChunkBuffer.RECORD_COUNT.get(source.header); i > 0; i--) {
+            orders.allocateRecord();
+        }
+        int endIndex = orders.getIndexLimit();
+        state.knownOrders.orderById.reserveBuckets(orders.getRecordCount());
+        pendingTasks.add(() -> {
             for (int index = firstIndex; index < endIndex; index++) {
-                long order = orders.getRecord(index);
-                if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-                    prefetcher.touchLine(state.knownOrders.getClientIdSlot(
-                            OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
-                }
+                decodeOrder(source, orders.getRecord(index));
             }
-            for (int index = firstIndex; index < endIndex; index++) {
-                state.knownOrders.indexOrder(orders.getRecord(index));
-            }
+            source.checkFullyDecoded();
+        });
+        if (pendingTasks.size() == MAX_PENDING_CHUNK_COUNT) {
+            runPendingTasks();
         }
     }
 
-    private void linkGroup(int groupSize) {
-        for (int i = 0; i < groupSize; i++) {
-            int accountId = OrderRecord.ACCOUNT_ID.get(group[i]);
-            Prefetcher.touchRecord(accounts.getAccount(accountId));
-            prefetcher.touchLine(accounts.getDirectorySlot(accountId, OrderRecord.MARKET_ID.get(group[i])));
-        }
-        for (int i = 0; i < groupSize; i++) {
-            int accountId = OrderRecord.ACCOUNT_ID.get(group[i]);
-            buffer.checkField(accounts.hasAccount(accountId), "accountId", accountId);
-            long position = accounts.claimPosition(accountId, OrderRecord.MARKET_ID.get(group[i]));
-            OrderRecord.POSITION.set(group[i], accounts.positions.getIndex(position));
-            Prefetcher.touchRecord(position);
-        }
-        for (int i = 0; i < groupSize; i++) {
-            long sideBlock =
-                    PositionRecord.getSideBlock(state.openOrders.getPosition(group[i]), OrderRecord.getSide(group[i]));
-            PositionRecord.ORDERS.queueTail(queue, orders, sideBlock);
-        }
-        queue.touchLines();
-        for (int i = 0; i < groupSize; i++) {
-            state.openOrders.linkOrder(group[i]);
-            // A reduce-only order gets a condition record here, so it has to wait for the encoded conditions.
-            if (OrderRecord.getStatus(group[i]) == OrderRecord.STATUS_OPEN
-                    && !OrderRecord.hasAttribute(group[i], OrderRecord.REDUCE_ONLY)) {
-                state.openOrders.addToPosition(group[i]);
-            }
-        }
+    /** Must follow the last chunk of open orders. */
+    void finishOpenOrders() {
+        runPendingTasks();
+        runPendingTasks();
+        List<Runnable> tasks = new ArrayList<>();
+        tasks.add(linker::indexOrders);
+        tasks.addAll(QueueBuilder.createTasks(state, linker.restingCountByMarketId, QUEUE_TASK_COUNT));
+        sharedTasks.runTasks(tasks);
     }
 
     void loadClosedOrder() {
-        long order = decodeOrder();
-        boolean isValid = accounts.hasAccount(OrderRecord.ACCOUNT_ID.get(order))
+        long order = orders.allocateRecord();
+        decodeOrder(buffer, order);
+        boolean isValid = state.accounts.hasAccount(OrderRecord.ACCOUNT_ID.get(order))
                 && !OrderRecord.isOpen(order)
                 && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
         buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
@@ -113,74 +85,39 @@ final class OrderLoader {
     void loadCondition(long source) {
         long orderId = ConditionRecord.ORDER_ID.get(source);
         long order = state.knownOrders.orderById.findRecord(orderId);
-        buffer.checkField(order != NO_RECORD && OrderRecord.CONDITION.get(order) == NO_INDEX, "orderId", orderId);
+        // A resting reduce-only order has an empty condition already.
+        boolean isValid = order != NO_RECORD
+                && ConditionRecord.hasEncodedState(source)
+                && !ConditionRecord.hasEncodedState(state.knownOrders.getCondition(order));
+        buffer.checkField(isValid, "orderId", orderId);
         ConditionRecord.CODEC.copyFields(source, state.knownOrders.claimCondition(order));
         if (OrderRecord.isOpen(order)) {
-            state.openOrders.indexCondition(order, getMarket(order));
+            state.openOrders.indexCondition(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }
     }
 
-    /** Adds the resting orders to their levels by (market, priority), so that one market's levels stay in the cache. */
-    void buildBooks() {
-        long firstKey = 0;
-        for (Market market : state.markets.getListedMarkets()) {
-            firstKeyByMarketId[market.id] = firstKey;
-            firstKey += MarketRecord.SEQUENCE.get(market.record) + 1;
-        }
-        RecordSorter sorter = new RecordSorter(state.store, orders.getIndexLimit(), this::getBookKey);
-        int groupSize;
-        do {
-            groupSize = 0;
-            for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
-                group[groupSize++] = orders.getRecord(index);
-                queue.addRecord(orders.getRecord(index));
-            }
-            queue.touchLines();
-            addGroupToBooks(groupSize);
-        } while (groupSize == GROUP_SIZE);
+    @Override
+    public void close() {
+        pendingBuffers.forEach(ChunkBuffer::close);
     }
 
-    private void addGroupToBooks(int groupSize) {
-        for (int i = 0; i < groupSize; i++) {
-            levelIds[i] = getBook(group[i]).findLevelId(OrderRecord.PRICE_TICKS.get(group[i]));
-            state.markets.queueLevel(queue, levelIds[i]);
-        }
-        queue.touchLines();
-        for (int i = 0; i < groupSize; i++) {
-            state.markets.queueLevelTail(queue, levelIds[i]);
-        }
-        queue.touchLines();
-        for (int i = 0; i < groupSize; i++) {
-            getBook(group[i]).appendOrder(group[i]);
-            if (OrderRecord.hasAttribute(group[i], OrderRecord.REDUCE_ONLY)) {
-                state.openOrders.addToPosition(group[i]);
-            }
-        }
+    private void runPendingTasks() {
+        int firstIndex = firstUnlinkedIndex;
+        int endIndex = firstUndecodedIndex;
+        // The longest task comes first.
+        pendingTasks.addFirst(() -> linker.linkOrders(firstIndex, endIndex));
+        sharedTasks.runTasks(pendingTasks);
+        pendingTasks.clear();
+        firstUnlinkedIndex = endIndex;
+        firstUndecodedIndex = orders.getIndexLimit();
     }
 
-    private BookSide getBook(long order) {
-        return getMarket(order).getBook(OrderRecord.getSide(order));
-    }
-
-    private long getBookKey(int index) {
-        long order = orders.getRecord(index);
-        return OrderRecord.getStatus(order) == OrderRecord.STATUS_OPEN
-                ? firstKeyByMarketId[OrderRecord.MARKET_ID.get(order)] + OrderRecord.PRIORITY.get(order)
-                : RecordSorter.NO_KEY;
-    }
-
-    private long decodeOrder() {
-        long order = orders.allocateRecord();
-        buffer.decodeRecord(order);
+    private void decodeOrder(ChunkBuffer source, long order) {
+        source.decodeRecord(order);
         boolean isValid = Accounts.isValidId(OrderRecord.ACCOUNT_ID.get(order))
                 && state.markets.findMarket(OrderRecord.MARKET_ID.get(order)) != null
                 && OrderRecord.PRICE_TICKS.get(order) >= 0
                 && OrderRecord.PRIORITY.get(order) >= 0;
-        buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
-        return order;
-    }
-
-    private Market getMarket(long order) {
-        return state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
+        source.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
     }
 }

@@ -24,7 +24,8 @@ final class SortedRecordSource implements RecordSource {
      */
     SortedRecordSource(FrozenTable table, long scratch, int keyPrefixBytes, LongUnaryOperator keyFunction) {
         this.table = table;
-        sorter = new RecordSorter(table.store(), table.indexLimit(), index -> {
+        RecordSorter.reserveBuffer(table.store(), table.indexLimit());
+        sorter = new RecordSorter(table.store(), 0, table.indexLimit(), table.indexLimit(), index -> {
             table.readPrefix(index, keyPrefixBytes, scratch);
             return keyFunction.applyAsLong(scratch);
         });

@@ -26,13 +26,14 @@ import org.agrona.DirectBuffer;
 public final class StateLoader implements AutoCloseable {
     private final ExchangeState state;
     private final ChunkBuffer buffer = new ChunkBuffer();
+    private final SharedTasks sharedTasks = new SharedTasks();
     private final OrderLoader orderLoader;
     private int nextChunkIndex;
     private int lastSectionId;
 
     public StateLoader(ExchangeState state) {
         this.state = state;
-        orderLoader = new OrderLoader(state, buffer);
+        orderLoader = new OrderLoader(state, buffer, sharedTasks);
     }
 
     /** See {@link EngineRestorer#addChunk}. */
@@ -47,32 +48,36 @@ public final class StateLoader implements AutoCloseable {
                     "it is out of order: section=" + section + " expectedChunkIndex=" + nextChunkIndex);
         }
         if (section.id > Section.OPEN_ORDER.id && lastSectionId <= Section.OPEN_ORDER.id) {
-            orderLoader.indexOpenOrders();
+            orderLoader.finishOpenOrders();
         }
-        int recordCount = ChunkBuffer.RECORD_COUNT.get(buffer.header);
         if (section == Section.OPEN_ORDER) {
-            orderLoader.loadOpenOrders(recordCount);
+            orderLoader.addOpenOrders(chunk, offset, length);
         } else {
-            for (int i = 0; i < recordCount; i++) {
+            for (int i = ChunkBuffer.RECORD_COUNT.get(buffer.header); i > 0; i--) {
                 loadRecord(section);
             }
+            buffer.checkFullyDecoded();
         }
-        buffer.checkFullyDecoded();
         nextChunkIndex++;
         lastSectionId = section.id;
     }
 
-    /** Completes the state after the last chunk. */
+    /** Checks that the last chunk was loaded. */
     public void finishLoading() {
         if (lastSectionId != Section.END.id) {
             throw new StateFormatException("the snapshot is incomplete: chunkIndex=" + nextChunkIndex + " is missing");
         }
-        orderLoader.buildBooks();
+    }
+
+    /** Runs a part of the chunk that is being loaded, and returns whether there was one. Any thread may call it. */
+    public boolean runSharedTask() {
+        return sharedTasks.runUnclaimedTask();
     }
 
     @Override
     public void close() {
         buffer.close();
+        orderLoader.close();
     }
 
     private void loadRecord(Section section) {

@@ -103,23 +103,27 @@ public final class BookSide {
     }
 
     /** Returns the level of this price, which may be empty, or a level of the unused page 0 if it has no page. */
-    public int findLevelId(int priceTicks) {
+    int findLevelId(int priceTicks) {
         return pages.findLevelId(id, priceTicks ^ rankMask);
     }
 
-    /** Outside a restore, only {@link OpenOrders} calls it. */
-    public void appendOrder(long order) {
-        int priceTicks = OrderRecord.PRICE_TICKS.get(order);
-        int levelId = findLevelId(priceTicks);
-        if (LevelPages.QUEUE.head().get(pages.getLevel(levelId)) == NO_INDEX) {
-            levelId = openLevel(levelId, priceTicks ^ rankMask);
-        }
-        long level = pages.getLevel(levelId);
+    void appendOrder(long order) {
+        int levelId = findLevelId(OrderRecord.PRICE_TICKS.get(order));
+        assignLevel(order, levelId, LevelPages.QUEUE.head().get(pages.getLevel(levelId)) != NO_INDEX);
+        appendToLevel(order);
+    }
+
+    /** The first half of {@link #appendOrder}, for a restore. It writes to structures that all books share. */
+    public void claimLevel(long order) {
+        int levelId = findLevelId(OrderRecord.PRICE_TICKS.get(order));
+        assignLevel(order, levelId, pages.isOccupied(levelId));
+    }
+
+    /** The second half. It writes only to the level and to its orders' links, so books can be restored in parallel. */
+    public void appendToLevel(long order) {
+        long level = pages.getLevel(OrderRecord.LEVEL.get(order));
         LevelPages.QUEUE.appendRecord(orders, level, order);
         LevelPages.TOTAL_LOTS.add(level, OrderRecord.getRemainingLots(order));
-        OrderRecord.LEVEL.set(order, levelId);
-        pages.queueSeekIndex.addRecord(levelId, order);
-        orderCount++;
     }
 
     void removeOrder(long order) {
@@ -137,6 +141,13 @@ public final class BookSide {
 
     void reduceLevel(long order, int lots) {
         LevelPages.TOTAL_LOTS.add(pages.getLevel(OrderRecord.LEVEL.get(order)), -lots);
+    }
+
+    private void assignLevel(long order, int foundLevelId, boolean isOpen) {
+        int levelId = isOpen ? foundLevelId : openLevel(foundLevelId, OrderRecord.PRICE_TICKS.get(order) ^ rankMask);
+        OrderRecord.LEVEL.set(order, levelId);
+        pages.queueSeekIndex.addRecord(levelId, order);
+        orderCount++;
     }
 
     private int openLevel(int foundLevelId, int rank) {

@@ -106,6 +106,10 @@ final class LevelPages {
         return UnsafeApi.getInt(getRecentPageEntry(bookId, rank)) << SLOT_BITS | (rank & SLOT_MASK);
     }
 
+    boolean isOccupied(int levelId) {
+        return (OCCUPIED_SLOTS.get(getPage(levelId >>> SLOT_BITS)) >>> (levelId & SLOT_MASK) & 1) != 0;
+    }
+
     static long getPageKey(int bookId, int rank) {
         return (long) bookId << Integer.SIZE | Integer.toUnsignedLong(rank & ~SLOT_MASK);
     }

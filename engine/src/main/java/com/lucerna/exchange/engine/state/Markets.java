@@ -42,6 +42,10 @@ public final class Markets {
         return Objects.requireNonNull(marketById[marketId]);
     }
 
+    public BookSide getBook(long order) {
+        return getMarket(OrderRecord.MARKET_ID.get(order)).getBook(OrderRecord.getSide(order));
+    }
+
     /** Returns the markets by id. The caller must not modify the array. */
     public Market[] getListedMarkets() {
         return listedMarkets;

@@ -177,7 +177,8 @@ class IndexesTest {
         long[] keys = random.longs(0, 1L << keyBits).distinct().limit(5_000).toArray();
         keys[17] = RecordSorter.NO_KEY;
         List<Integer> actualIndexes = new ArrayList<>();
-        RecordSorter sorter = new RecordSorter(store, keys.length, index -> keys[index]);
+        RecordSorter.reserveBuffer(store, keys.length);
+        RecordSorter sorter = new RecordSorter(store, 0, keys.length, keys.length, index -> keys[index]);
         for (int index; (index = sorter.pollIndex()) != Table.NO_INDEX; ) {
             actualIndexes.add(index);
         }
