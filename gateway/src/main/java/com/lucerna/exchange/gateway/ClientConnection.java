@@ -139,6 +139,11 @@ final class ClientConnection implements FeedSink {
     }
 
     @Override
+    public void flushEvents() {
+        link.flush();
+    }
+
+    @Override
     public long getPhase() {
         return Hashing.hash(sessionId) * (long) Integer.MAX_VALUE;
     }

@@ -2,6 +2,9 @@ package com.lucerna.exchange.gateway;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.Network;
+import java.util.function.Function;
 
 /**
  * A service that runs inside each gateway process, such as another client protocol built on the SDK. Implementations
@@ -11,8 +14,10 @@ public interface GatewayExtension {
     /**
      * Starts the service and returns without waiting for a leader. The gateway's client port is already bound. An
      * exception stops the process.
+     *
+     * @param networkFactory creates a network for a loop, whose links reach one of this gateway's shards through memory
      */
-    void start(Deployment deployment, int gatewayIndex, Metrics metrics);
+    void start(Deployment deployment, int gatewayIndex, Metrics metrics, Function<AgentLoop, Network> networkFactory);
 
     /** Stops the service. It is called before the gateway drains, so the service's own sessions can still log out. */
     void stop();

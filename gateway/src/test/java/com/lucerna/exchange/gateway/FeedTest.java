@@ -190,6 +190,22 @@ class FeedTest {
     }
 
     @Test
+    void conflatesNoSnapshotOfAClientThatReadsThemAll() {
+        TestClient client = fixture.logIn(1, 0);
+        for (int index = 0; index < 40; index++) {
+            client.subscribeToDepth(TestFeedPort.FIRST_DEPTH_ONLY_MARKET_ID + index, 200, 100);
+        }
+        fixture.advance(300);
+
+        fixture.publishThrough(1);
+        fixture.advance(220);
+
+        assertThat(client.takeReceived())
+                .filteredOn(frame -> frame.startsWith("depth 1 "))
+                .hasSize(40);
+    }
+
+    @Test
     void limitsTheDepthOfAllSessionsOfAnAccount() {
         fixture.requestsPerSecond = 1_000;
         fixture.isFeedLinkServed = () -> false;

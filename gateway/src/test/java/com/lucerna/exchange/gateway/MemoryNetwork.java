@@ -75,7 +75,8 @@ final class MemoryNetwork implements Network {
 
         @Override
         public long getQueuedBytes() {
-            return unreadBytes;
+            return unreadBytes
+                    + unflushedFrames.stream().mapToInt(DirectBuffer::capacity).sum();
         }
 
         @Override

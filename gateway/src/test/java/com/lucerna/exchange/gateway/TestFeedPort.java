@@ -33,6 +33,9 @@ import org.agrona.DirectBuffer;
 final class TestFeedPort {
     static final int MARKET_ID = 7;
 
+    /** The markets from here on have the same depth, and no events. */
+    static final int FIRST_DEPTH_ONLY_MARKET_ID = 100;
+
     long lastSequence;
     long oldestSequence = 1;
     int depthQueryCount;
@@ -113,10 +116,12 @@ final class TestFeedPort {
         var query = wrapDecoder(
                 new DepthQueryDecoder(), linkQuery.buffer(), linkQuery.limit() + LinkQueryDecoder.queryHeaderLength());
         queriedLevelCount += query.levelCount();
-        byte[] reply = query.marketId() != MARKET_ID
+        byte[] reply = query.marketId() != MARKET_ID && query.marketId() < FIRST_DEPTH_ONLY_MARKET_ID
                 ? encode(new QueryErrorEncoder(), error -> error.code(ResultCode.UNKNOWN_MARKET))
                 : encode(new DepthReplyEncoder(), depth -> {
-                    var bids = depth.sequence(lastSequence).marketId(MARKET_ID).bidsCount(query.levelCount());
+                    var bids = depth.sequence(lastSequence)
+                            .marketId(query.marketId())
+                            .bidsCount(query.levelCount());
                     IntStream.range(0, query.levelCount())
                             .forEach(level -> bids.next().priceTicks(99 - level));
                     var asks = depth.asksCount(query.levelCount());

@@ -11,6 +11,8 @@ import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.Network;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -34,7 +36,8 @@ public final class WebApiExtension implements GatewayExtension {
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The next period repeats a failed refresh.
-    public void start(Deployment deployment, int gatewayIndex, Metrics metrics) {
+    public void start(
+            Deployment deployment, int gatewayIndex, Metrics metrics, Function<AgentLoop, Network> networkFactory) {
         WebSettings settings = deployment.loadSettings("web", WebSettings.class, WebSettings.DEFAULTS);
         if (!settings.enabled()) {
             return;
@@ -53,9 +56,9 @@ public final class WebApiExtension implements GatewayExtension {
                 optionsFactory.apply(ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
         var publicData = SessionExecutor.createExecutor(
-                startThread("web-public", deployment),
+                startThread("web-public", networkFactory),
                 group -> new PublicData(group, observerOptions, fills, settings.maxStreams()));
-        var accounts = SessionExecutor.createExecutor(startThread("web-accounts", deployment), group -> {
+        var accounts = SessionExecutor.createExecutor(startThread("web-accounts", networkFactory), group -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(
                     catalog,
@@ -78,8 +81,8 @@ public final class WebApiExtension implements GatewayExtension {
         });
     }
 
-    private SessionThread startThread(String name, Deployment deployment) {
-        var thread = new SessionThread(name, deployment.getAuthorityCertificateFile());
+    private SessionThread startThread(String name, Function<AgentLoop, Network> networkFactory) {
+        var thread = new SessionThread(name, networkFactory);
         stopActions.push(thread::close);
         return thread;
     }

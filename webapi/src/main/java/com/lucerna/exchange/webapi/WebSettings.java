@@ -7,7 +7,7 @@ import com.lucerna.exchange.config.ConfigChecks;
  *
  * @param quoteAsset the name of the currency of all prices and balances
  * @param fillHistorySize the most recent fills, of all accounts, that the gateway keeps
- * @param maxSessions the most API keys in use at once; each takes two file descriptors
+ * @param maxSessions the most API keys in use at once
  * @param maxStreams the market streams of all connections together
  */
 record WebSettings(
@@ -19,7 +19,7 @@ record WebSettings(
         int maxConnections,
         int maxStreams,
         int anonymousCallsPerSecond) {
-    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 2, 1 << 20, 1_000, 3_000, 20_000, 2_000);
+    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1 << 20, 1_000, 3_000, 20_000, 2_000);
 
     WebSettings {
         ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");

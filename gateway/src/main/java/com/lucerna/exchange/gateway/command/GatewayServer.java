@@ -14,6 +14,8 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.InProcessNetwork;
+import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.cpu.CpuRequest;
@@ -26,6 +28,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.ServiceLoader;
 import org.agrona.CloseHelper;
@@ -42,6 +45,7 @@ final class GatewayServer implements AutoCloseable {
 
     private final int gatewayIndex;
     private final List<GatewayShard> shards = new ArrayList<>();
+    private final List<InProcessNetwork> shardNetworks = new ArrayList<>();
     private final List<GatewayExtension> extensions = new ArrayList<>();
 
     /** Closed in reverse order of creation. */
@@ -90,7 +94,7 @@ final class GatewayServer implements AutoCloseable {
                 () -> getStatus().ready(),
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus())));
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
-            extension.start(deployment, gatewayIndex, metrics);
+            extension.start(deployment, gatewayIndex, metrics, this::createExtensionNetwork);
             extensions.add(extension);
         }
         LOGGER.info("gateway={} listens on address={} shards={}", gatewayIndex, config.resolveAddress(), shards.size());
@@ -139,11 +143,18 @@ final class GatewayServer implements AutoCloseable {
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             var loop = new AgentLoop("gateway-shard-" + shardIndex).requestCpu(CpuRequest.forServer());
             resources.push(loop);
+            shardNetworks.add(new InProcessNetwork(loop.createNetwork(credentials), loop::wake));
             GatewayShard shard = gateway.createShard(
-                    shardIndex, loop.createNetwork(credentials), SystemNanoClock.INSTANCE, new SecureRandom());
+                    shardIndex, shardNetworks.getLast(), SystemNanoClock.INSTANCE, new SecureRandom());
             shards.add(shard);
             loop.start(shard);
         }
+    }
+
+    /** The shards take turns. */
+    private Network createExtensionNetwork(AgentLoop loop) {
+        Collections.rotate(shardNetworks, 1);
+        return shardNetworks.getFirst().createClientNetwork(loop::wake);
     }
 
     private GatewayStatus getStatus() {

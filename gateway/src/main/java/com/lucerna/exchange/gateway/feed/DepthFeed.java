@@ -215,11 +215,19 @@ final class DepthFeed {
         }
     }
 
+    /** The snapshots of a sink's other markets are due at the same time, and do not show that it reads slowly. */
+    private static boolean isBehind(FeedSink sink) {
+        if (sink.getQueuedBytes() > CONFLATION_THRESHOLD_BYTES) {
+            sink.flushEvents();
+        }
+        return sink.getQueuedBytes() > CONFLATION_THRESHOLD_BYTES;
+    }
+
     private boolean sendSnapshot(Subscriber subscriber) {
         DepthSnapshot snapshot = subscriber.market.snapshot;
         if (snapshot.getSequence() <= subscriber.sentSequence
                 || snapshot.getRequestedLevelCount() < subscriber.levelCount
-                || subscriber.sink.getQueuedBytes() > CONFLATION_THRESHOLD_BYTES) {
+                || isBehind(subscriber.sink)) {
             return false;
         }
         subscriber.sentSequence = snapshot.getSequence();

@@ -11,7 +11,11 @@ public interface FeedSink {
 
     void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence);
 
+    /** Returns the bytes that the socket has not accepted, those that were never flushed included. */
     long getQueuedBytes();
+
+    /** Writes the queued events now. */
+    default void flushEvents() {}
 
     /** Returns a constant that places this sink within the interval of a periodic feed. */
     default long getPhase() {
