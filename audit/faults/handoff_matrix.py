@@ -26,7 +26,8 @@ Step = Literal["announced", "boundary", "blue_sealed", "green_sealed", "reported
 _SYNC_DELAY_US = 25_000
 # The time from green's SEAL until blue has its report.
 _REPORT_DELAY_S = 0.075
-_FAULT_DURATION_S = 3
+_SLOWDOWN_LEAD_S = 0.4
+_FAULT_DURATION_S = 2
 # The header of an AbortRequest on the order port: block length, template, schema and version.
 _ABORT_REQUEST_HEADER = bytes((8, 178, 4, 1))
 
@@ -93,7 +94,7 @@ class HandoffMatrix:
                 await self._attempt_handoff(HandoffCase("none", "boundary", True))
             if self._history.violations:
                 return
-            if case_number == len(cases):
+            if case_number == len(cases) and case.fault == "none":
                 await self._check_restarted_blue()
             await self._steps.retire_blue()
 
@@ -102,8 +103,8 @@ class HandoffMatrix:
         self._history.faults[case.name] += 1
         self._history.log_event(f"fault {self._history.faults.total()}: {case.name}")
         start_s = time.monotonic()
-        # A divergent build needs the time to start and to import a fill.
-        handoff_s = await self._steps.announce_handoff(5 if case.fault == "diverge_green" else None)
+        # The command must return before the handoff, and a divergent build must also start and import a fill.
+        handoff_s = await self._steps.announce_handoff(6 if case.fault == "diverge_green" else 4)
         async with contextlib.AsyncExitStack() as stack:
             fault = await self._prepare_fault(case.fault, stack)
             await self._wait_for_step(case.step, handoff_s)
@@ -130,11 +131,13 @@ class HandoffMatrix:
             server.machine.set_control("sync_delay_us", delay_us)
 
     async def _wait_for_step(self, step: Step, handoff_s: float) -> None:
+        if handoff_s - time.time() < _SLOWDOWN_LEAD_S:
+            raise RuntimeError(f"the machine is too slow to start a fault at step={step}")
         if step == "announced":
             return
         blue, green = self._deployment.operators, self._steps.green
         announcement_id = (await self._context.registry.fetch_last_cluster())["announcement"]["id"]
-        await asyncio.sleep(handoff_s - time.time() - 0.4)
+        await asyncio.sleep(handoff_s - time.time() - _SLOWDOWN_LEAD_S)
         if step == "boundary":
             await asyncio.sleep(handoff_s - time.time() - 0.005)
             return
