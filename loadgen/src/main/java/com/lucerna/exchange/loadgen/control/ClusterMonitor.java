@@ -29,7 +29,7 @@ final class ClusterMonitor {
     private volatile Map<Node, OperatorReport> reports = Map.of();
     private volatile double reportsSeconds = Double.NEGATIVE_INFINITY;
     private volatile int activeGeneration;
-    private volatile long epochOffset;
+    private volatile EpochTimeline timeline;
     private int abortedCount;
 
     private static final class Candidate {
@@ -45,16 +45,18 @@ final class ClusterMonitor {
     ClusterMonitor(RunContext context, LocalCluster cluster) {
         this.context = context;
         this.cluster = cluster;
+        timeline = new EpochTimeline(context.getWorkload().cluster().epochSeconds(), 0);
     }
 
     /** Takes the epoch in progress as the run's epoch 1. If no operator answers, that follows {@code registeredEpoch}. */
     synchronized void startMonitoring(long registeredEpoch) {
         readReports();
         activeGeneration = findActiveGeneration(cluster.listGenerations().getFirst());
-        epochOffset = listReports(activeGeneration)
+        long lastEpoch = listReports(activeGeneration)
                 .mapToLong(report -> report.epoch() - 1)
                 .max()
                 .orElse(Math.max(0, registeredEpoch));
+        timeline = new EpochTimeline(context.getWorkload().cluster().epochSeconds(), lastEpoch);
         abortedCount = reports.values().stream()
                 .mapToInt(report -> report.handoff().abortedCount())
                 .max()
@@ -68,12 +70,12 @@ final class ClusterMonitor {
 
     /** Returns the exchange's number of an epoch of the run. */
     long convertEpoch(long runEpoch) {
-        return epochOffset + runEpoch;
+        return timeline.convertEpoch(runEpoch);
     }
 
     /** Returns the time of the run at which an epoch, by the exchange's number, ends. */
     double getEpochEndSeconds(long epoch) {
-        return (epoch - epochOffset) * context.getWorkload().cluster().epochSeconds();
+        return timeline.getEndSeconds(epoch);
     }
 
     int getActiveGeneration() {
@@ -127,6 +129,7 @@ final class ClusterMonitor {
     void pollOperators() {
         readReports();
         synchronized (this) {
+            reports.values().forEach(this::recordEpochEnd);
             reports.forEach(this::recordSnapshot);
             reports.keySet().stream()
                     .mapToInt(Node::generation)
@@ -175,11 +178,19 @@ final class ClusterMonitor {
                 && newestTimeMs - report.execution().timeMs() < MAX_LAG_MS;
     }
 
+    private void recordEpochEnd(OperatorReport report) {
+        long endTimeMs =
+                report.execution().lastEpochEndTimeMs() - context.clock().getStartTimeMs();
+        if (report.execution().isLoaded() && endTimeMs > 0) {
+            timeline.recordEnd(report.epoch() - 1, endTimeMs / 1e3);
+        }
+    }
+
     private void recordSnapshot(Node node, OperatorReport report) {
         long epoch = report.snapshots().savedEpoch();
         Long previousEpoch = savedEpochs.put(node, epoch);
         double endSeconds = getEpochEndSeconds(epoch);
-        if (epoch > epochOffset
+        if (epoch > convertEpoch(0)
                 && previousEpoch != null
                 && epoch > previousEpoch
                 && report.snapshots().lastSaveDurationMs() > 0) {

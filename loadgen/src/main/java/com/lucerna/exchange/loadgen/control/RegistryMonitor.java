@@ -73,7 +73,7 @@ final class RegistryMonitor {
         long withdrawnTotal = statistics.get().withdrawnTotal();
         ClusterHistory history = RegistryCalls.callWithRetries(registry::getClusters);
         synchronized (this) {
-            for (long epoch = cluster.convertEpoch(1); epoch <= lastEpoch; epoch++) {
+            for (long epoch = cluster.convertEpoch(0) + 1; epoch <= lastEpoch; epoch++) {
                 if (!registeredEpochs.contains(epoch)) {
                     context.observations()
                             .addInterval(

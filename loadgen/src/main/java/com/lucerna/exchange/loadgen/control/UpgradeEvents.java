@@ -78,7 +78,7 @@ final class UpgradeEvents {
             if (generation == monitor.getActiveGeneration()) {
                 throw new UserInputException("no candidate is running");
             }
-            upgrade.announce(generation, monitor.convertEpoch(event.epoch() + 1));
+            upgrade.announce(generation, monitor.convertEpoch(event.epoch()) + 1);
         } catch (UserInputException e) {
             if (event.isHandoffExpected()) {
                 context.observations()
@@ -104,7 +104,7 @@ final class UpgradeEvents {
                 requests.stream().map(Event.RequestHandoff::epoch).distinct().toList()) {
             boolean isExpected =
                     requests.stream().anyMatch(request -> request.epoch() == epoch && request.isHandoffExpected());
-            if (monitor.hasHandedOff(monitor.convertEpoch(epoch + 1)) != isExpected) {
+            if (monitor.hasHandedOff(monitor.convertEpoch(epoch) + 1) != isExpected) {
                 String reasons = monitor.getReports().values().stream()
                         .map(report -> report.handoff().abortReason())
                         .distinct()
