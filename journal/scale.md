@@ -67,8 +67,6 @@ page advises, would probably have avoided it. The abort was noticed too late to 
 **Handoff run.** After a rolling restart of blue with a limit of 100 ms, and a restart of green's leader, a second run on the
 responsive machines completed the handoff with every check.
 
-Not tried: moving a session off a slow gateway, returning sessions to a restarted one, spinning threads, relays.
-
 ## Simulator seeds on the load machines
 
 | Commit | Seeds | Failed | Failures |
@@ -84,3 +82,65 @@ Not tried: moving a session off a slow gateway, returning sessions to a restarte
 | 344173 | A request has no answer after 6 s (P10) |
 | 354900 | A gap of 2,711 ms with an operator's outbound traffic blocked; the limit is 1,000 ms |
 | 308664, 309090, 316944, 331062, 338394, 339216, 350712, 362424, 374592, 374658, 394386, 397848, 402150 | A gap of 302-517 ms after a power loss or a torn write; the limit is 300 ms |
+
+## Second attempt
+
+### Gaps with many workers (6d1c95d)
+
+| Definition | Outcome |
+| --- | --- |
+| The time in which no worker received anything | 1.5 ms for a handoff in which the busiest worker saw 78 ms. Dropped |
+| The busiest worker's longest gap | 138 ms without any fault, from that machine's own stalls. Dropped |
+| The least gap that all workers had at one time | Not built: one late delivery splits a gap |
+| The median over the nine busiest workers, each on its own clock, matched within 100 ms | Chosen. It is never below the first definition |
+
+`GapListTest` required the merged gap to be within 0.5 ms of the union's, with workers of 90 acknowledgments in 5 s. The
+median of such workers is not that close, so the test now has busier workers, allows 1 ms, and has cases for clock offsets
+and for one worker's stall.
+
+### The false P2 report (6d1c95d)
+
+The guess of the first attempt was right. With the controller and one of three workers on one machine, the old build
+reported two unfilled opening orders under P2 and the new build reported none. The final read now knows their acknowledged
+terms. They stay out of the ledger, because they fill before the feed is observed. No automatic test covers this: it needs
+processes with a fixed start time, which is unreliable on two cores.
+
+### Leaving a slow gateway (552324c, 33415c0)
+
+A client cannot tell a slow gateway from a slow cluster by its own latency, and the protocol has no ping. Options:
+
+| Option | Outcome |
+| --- | --- |
+| The gateway detects its own stalls and sends `Draining` | Not built: it misses a slow network, and if all gateways are slow their clients circulate |
+| Move whenever latency is high | Not built: every busy session would move when the cluster is slow |
+| Time new connections to two gateways, and move on one verdict | On one overloaded machine at 800,000/s, about 18 moves a second on each shard raised the p99 of a second from 17-27 ms to 100-1,500 ms. A move replays the feed ahead of the results on the same connection |
+| Three verdicts in a row, another host only, then 20 s without a move | Chosen |
+
+With 100 ms added to all that one of five gateways sends, the share of all messages over 100 ms fell from about a fifth to
+3.4% (3 operators) and 3.6-5.5% (5 operators) within 2 s. The rest are traders that send too rarely to notice, so the p99
+of such a period is still the slow gateway's.
+
+The first rolling restart of five gateways ran the last ones out of file descriptors: a drained session chose at random,
+so each gateway passed on more than it had received. A drained session now tries its own first gateway first.
+
+### Feeds (da889c7)
+
+Shards kept whichever follower was ready first. In the soak, which has the old build, the followers sent 56 MB/s and
+0.2 MB/s. With the new one they sent 30-45 MB/s each. Two relays cut that to 15 and 6 MB/s.
+
+### 20 machines
+
+Operators and gateways had 4 cores, and workers 2.
+
+- **Rehearsal** of the large run (6d1c95d): every check passed. Failover gap 184 ms, handoff gap 58 ms, catch-up
+  1,137,000/s. The p99 was 96 ms, 3.3 times the echo's. **Bottleneck: the seven workers**, whose send lag had a p99 of 41 ms.
+- **Faults, 3 operators, first try:** void. One worker, under ZGC, ended its preload 4 s late, and the results of the others
+  were collected before they were written. Filling the log's volume had no effect either, because pruned segments were
+  being reused. The repeat filled it before the first checkpoint.
+- **Faults, 3 and 5 operators** (c0b2c9d): every check passed. In the outages up to 761,000 messages of the busiest makers
+  found the SDK's queue full, because one unknown outcome holds back the window. They were never sent, and count as
+  unanswered.
+- **systemd and relays** (4ed9c47): the units ran unchanged, under a systemd in its own PID namespace with empty targets.
+  `docs/deployment.md` lacked `shmem_enabled`, without which ZGC warns and uses small pages. The restarted leader made its
+  successor end the epoch early, while the previous snapshot was still being written, so that epoch got no checkpoint. The
+  bench had assumed that epoch n ends at n times the epoch length; it now follows the reported ends (51e9f4d).
