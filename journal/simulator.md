@@ -29,7 +29,7 @@ that script this arrangement and randomize the rest failed 9 of their first 800 
 | P8 | A follower of a new cluster never caught up | It had pruned behind an imported checkpoint, whose log entry no gateway had witnessed and a rollback replaced | It takes the leader's term for its base entry |
 | P8 | A new cluster stopped importing after `COMMIT` | Both followers restored a snapshot whose lost log index lay beyond the new leader's log, and their replies kept that leader's quorum | Such replies do not count for check-quorum, so the followers elect one of them |
 
-The last two have one root that remains: no gateway witnesses a new cluster's log before the handoff, so the log index
+The last two had one root, [since removed](consensus.md): no gateway witnessed a new cluster's log before the handoff, so the log index
 stored with an imported snapshot can be lost in a rollback. Locating imported snapshots by input position alone would
 remove it.
 
@@ -53,7 +53,8 @@ since two cannot certify one. Resetting the log to empty was rejected on paper: 
 | Seed, scenario | Cause | State |
 | --- | --- | --- |
 | 138492, `SINGLE_FAULTS` | An outvoted operator was downloading a snapshot when one of its two sources was cut off. Those chunks waited for the 5 s link timeout, and with no second engine to verify, orders were refused for 1.5 s | Fixed: after 300 ms without a reply, a peer's requests go to the other holders |
-| 139740, `SINGLE_FAULTS` | The leader of five lost power and was back in 63 ms, during the election. Its recovery query raised the term, and two more elections followed: 319 ms against a limit of 300 | Open |
-| 141689, `UPGRADE_WITH_LOST_DISK` | Isolation, a kill and a rollback in the new cluster, just after `COMMIT`. Two operators end with a snapshot at log index 610, while the rolled-back one leads with a log that ends at 563: 195 elections in 30 s. It looks like the known cause, a snapshot that keeps its log index from before the rollback | Open |
+| 139740, `SINGLE_FAULTS` | The leader of five lost power and was back in 63 ms, during the election. Its recovery query raised the term, and two more elections followed: 319 ms against a limit of 300 | Fixed: see [consensus](consensus.md) |
+| 141689, `UPGRADE_WITH_LOST_DISK` | Isolation, a kill and a rollback in the new cluster, just after `COMMIT`. Two operators end with a snapshot at log index 610, while the rolled-back one leads with a log that ends at 563: 195 elections in 30 s. It looks like the known cause, a snapshot that keeps its log index from before the rollback | Fixed: see [consensus](consensus.md) |
 | 354900 | A gap of 2.7 s with blocked outbound traffic; not traced | Passes with the fix of 138492 |
 | 344173, `MIXED_FAULTS` | A client's packets to its gateway were dropped, but the gateway's heartbeats arrived and counted as replies, so the SDK neither moved nor reported the request unknown (P10). The first guess, a login faster than the timer, was wrong | Fixed: heartbeats and stream notices no longer count |
+| 621306, `SINGLE_FAULTS` | An outvoted leader was restoring when its successor, one of its two sources, froze: 333 ms. A manifest request to that peer would have waited 2 s | Fixed: both move to another holder after 100 ms |

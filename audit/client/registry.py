@@ -6,6 +6,7 @@ import hmac
 import ssl
 import struct
 
+from audit.client.ed25519 import sign_message
 from audit.client.https import Json, Response, request_json
 
 
@@ -49,6 +50,28 @@ def encode_checkpoint(checkpoint: Json) -> bytes:
             struct.pack("<qq", checkpoint["depositCursor"], checkpoint["depositedTotal"]),
         ]
     )
+
+
+def create_announcement(seed: bytes, exchange_id: str, announcement_id: int, cluster_file: Json, epoch: int) -> Json:
+    """Returns the signed request that announces a handoff to the cluster of a cluster-G.toml."""
+    generation, rules_version = cluster_file["generation"], cluster_file["rules_version"]
+    message = _encode_string("lucerna.announcement.v1") + _encode_string(exchange_id)
+    message += struct.pack("<qii", announcement_id, generation, len(cluster_file["operators"]))
+    members = []
+    for member_id, entry in enumerate(cluster_file["operators"]):
+        ports = {f"{kind}Port": entry[f"{kind}_port"] for kind in ("peer", "order", "feed", "snapshot", "status")}
+        members.append({"id": member_id, "publicKey": entry["public_key"], "host": entry["host"]} | ports)
+        message += struct.pack("<i", member_id) + bytes.fromhex(entry["public_key"]) + _encode_string(entry["host"])
+        message += struct.pack("<5i", *ports.values())
+    message += struct.pack("<iq", rules_version, epoch)
+    announcement = {
+        "exchangeId": exchange_id,
+        "id": announcement_id,
+        "cluster": {"generation": generation, "members": members},
+        "rulesVersion": rules_version,
+        "handoffEpoch": epoch,
+    }
+    return {"announcement": announcement, "signature": sign_message(seed, message).hex()}
 
 
 def create_deposit(wallet_master_key: bytes, account_id: int, request_id: int, amount: int) -> Json:

@@ -103,8 +103,8 @@ class HandoffMatrix:
         self._history.faults[case.name] += 1
         self._history.log_event(f"fault {self._history.faults.total()}: {case.name}")
         start_s = time.monotonic()
-        # The command must return before the handoff, and a divergent build must also start and import a fill.
-        handoff_s = await self._steps.announce_handoff(6 if case.fault == "diverge_green" else 4)
+        # A divergent build needs the time to start and to import a fill.
+        handoff_s = await self._steps.post_announcement(8 if case.fault == "diverge_green" else 2)
         async with contextlib.AsyncExitStack() as stack:
             fault = await self._prepare_fault(case.fault, stack)
             await self._wait_for_step(case.step, handoff_s)
@@ -133,10 +133,11 @@ class HandoffMatrix:
     async def _wait_for_step(self, step: Step, handoff_s: float) -> None:
         if handoff_s - time.time() < _SLOWDOWN_LEAD_S:
             raise RuntimeError(f"the machine is too slow to start a fault at step={step}")
-        if step == "announced":
-            return
         blue, green = self._deployment.operators, self._steps.green
         announcement_id = (await self._context.registry.fetch_last_cluster())["announcement"]["id"]
+        if step == "announced":
+            await self._wait_for_entry(blue, "ANNOUNCE", announcement_id)
+            return
         await asyncio.sleep(handoff_s - time.time() - _SLOWDOWN_LEAD_S)
         if step == "boundary":
             await asyncio.sleep(handoff_s - time.time() - 0.005)

@@ -3,6 +3,7 @@
 import asyncio
 
 from audit.checks.settlement import check_forged_checkpoints
+from audit.client.registry import create_announcement
 from audit.cluster.deployment import EPOCH_S, format_hosts
 from audit.cluster.server import Server
 from audit.context import Context
@@ -37,20 +38,24 @@ class UpgradeSteps:
                 while not (await server.fetch_status()).get("handoff", {}).get("hasReproducedDigest"):
                     await asyncio.sleep(0.2)
 
-    async def announce_handoff(self, epoch_count: int | None = None) -> float:
-        """Announces the earliest epoch, or one that is epoch_count ahead. Returns the handoff's time.time()."""
-        operator = self._deployment.operators[0]
-        if epoch_count is None:
-            await self._repeat_command("announce")
-        else:
-            async with self._context.require_completion("upgrade", "an accepted announcement"):
-                while True:
-                    epoch = (await operator.fetch_status()).get("epoch", 0) + epoch_count
-                    completed = await self._deployment.run_command("upgrade", "announce", "--force", f"--epoch={epoch}")
-                    if completed.returncode == 0:
-                        break
+    async def announce_handoff(self) -> float:
+        """Runs `upgrade announce`, and returns the handoff's time.time()."""
+        await self._repeat_command("announce")
+        return await self._fetch_handoff_time()
+
+    async def post_announcement(self, epoch_count: int) -> float:
+        """As announce_handoff, but epoch_count epochs ahead and through the API, which takes a predictable time."""
+        last = (await self._context.registry.fetch_last_cluster())["announcement"]
+        cluster_file = self._deployment.read_toml(f"cluster-{self._deployment.generation + 1}.toml")
+        seed = self._deployment.read_secret("administrator", "signing.key")
+        epoch = (await self._deployment.operators[0].fetch_status())["epoch"] + epoch_count
+        body = create_announcement(seed, last["exchangeId"], last["id"] + 1, cluster_file, epoch)
+        await self._context.registry.fetch_json("announcements", body)
+        return await self._fetch_handoff_time()
+
+    async def _fetch_handoff_time(self) -> float:
         handoff_epoch = (await self._context.registry.fetch_last_cluster())["announcement"]["handoffEpoch"]
-        status = await operator.fetch_status()
+        status = await self._deployment.operators[0].fetch_status()
         return float(status["execution"]["nextEpochEndTimeMs"] / 1000 + (handoff_epoch - 1 - status["epoch"]) * EPOCH_S)
 
     async def wait_for_outcome(self) -> bool:

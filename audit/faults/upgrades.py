@@ -48,7 +48,8 @@ class Upgrades:
     async def _attempt_handoff(self, disturbance: _Disturbance) -> bool:
         await self._steps.wait_until_ready()
         # The abort command needs the time to start a JVM.
-        handoff_s = await self._steps.announce_handoff(4 if disturbance == self._request_abort else None)
+        is_cancelled = disturbance == self._request_abort
+        handoff_s = await (self._steps.post_announcement(4) if is_cancelled else self._steps.announce_handoff())
         start_s = time.monotonic()
         name = "handoff" + disturbance.__name__
         self._history.faults[name] += 1

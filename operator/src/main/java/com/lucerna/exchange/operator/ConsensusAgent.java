@@ -392,6 +392,7 @@ final class ConsensusAgent implements Agent {
 
         private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
             logClock.recordPeerTime(peerId, status.timeMs());
+            catchUp.expediteSaveIfBehind(status.position());
             if (peerId == raft.getLeaderId()) {
                 catchUp.onLeaderStatus(status.position(), status.maxReplayEntryCount());
             } else if (sequencer.isAccepting() && catchUp.isEarlyCheckpointDue(peerId, status.position())) {

@@ -41,16 +41,31 @@ public final class CatchUpPlanner {
         hasEndedEpochForPeer[peerId] = false;
     }
 
+    /** On every operator, since a certificate needs a majority's saves. */
+    public void expediteSaveIfBehind(long peerPosition) {
+        if (getPosition() - peerPosition > getMaxReplayEntryCount()) {
+            snapshots.expediteSave();
+        }
+    }
+
     /** On the leader, returns whether the present epoch should end now for a peer at {@code peerPosition}. */
     public boolean isEarlyCheckpointDue(int peerId, long peerPosition) {
         long replayStartLimit = getPosition() - getMaxReplayEntryCount();
         if (peerPosition >= replayStartLimit) {
             hasEndedEpochForPeer[peerId] = false;
-        } else if (replica.getEpochStartPosition() < replayStartLimit && !hasEndedEpochForPeer[peerId]) {
+        } else if (replica.getEpochStartPosition() < replayStartLimit
+                && !hasEndedEpochForPeer[peerId]
+                && !isCheckpointInProgress()) {
             hasEndedEpochForPeer[peerId] = true;
             return true;
         }
         return false;
+    }
+
+    /** An engine takes no snapshot while its last one is being saved. */
+    private boolean isCheckpointInProgress() {
+        SnapshotStatus status = snapshots.getStatus();
+        return status.isSaving() || status.savedEpoch() > status.certifiedEpoch();
     }
 
     /** On a follower, restores a certified snapshot that is further ahead than the leader's limit. */

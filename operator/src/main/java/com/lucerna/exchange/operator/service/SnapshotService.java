@@ -11,6 +11,9 @@ public interface SnapshotService {
     /** Encodes, digests, audits and writes a snapshot, paced. The service closes the frozen view as early as it can. */
     void saveSnapshot(FrozenEpoch epoch);
 
+    /** Raises the rate of the save in progress, because a peer waits for it. Repeated while the peer is behind. */
+    void expediteSave();
+
     /**
      * Allows signatures on snapshots up to this input position; 0 allows none, as during recovery. Called in every duty
      * cycle. A snapshot is signed only if its cluster state also names this operator's generation.

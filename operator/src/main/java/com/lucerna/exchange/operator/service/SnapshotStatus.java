@@ -30,6 +30,7 @@ public record SnapshotStatus(
         long lastSnapshotBytes,
         long certifiedPosition,
         long loadingPosition,
-        int successorGeneration) {
-    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        int successorGeneration,
+        boolean isSaving) {
+    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
 }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -48,6 +49,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final SnapshotRestorer restorer;
     private final Counter ioErrorCount;
     private final AtomicLong signablePosition = new AtomicLong();
+    private final AtomicBoolean isSaveUrgent = new AtomicBoolean();
     private volatile SnapshotStatus status = SnapshotStatus.EMPTY;
     private volatile boolean isClosed;
     /** Used by the consensus agent's thread alone. */
@@ -91,6 +93,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
                     epoch.cluster().getEndedEpoch());
             epoch.engine().close();
         }
+    }
+
+    @Override
+    public void expediteSave() {
+        isSaveUrgent.set(true);
     }
 
     @Override
@@ -217,6 +224,9 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     private int advanceSave() {
+        if (isSaveUrgent.getAndSet(false)) {
+            saver.expediteSave();
+        }
         if (!saver.isBlockDue()) {
             return 0;
         }
@@ -301,6 +311,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
                 newest.map(SnapshotManifest::getFileBytes).orElse(0L),
                 store.findLatestCertified().map(Checkpoint::inputPosition).orElse(0L),
                 restorer.getLoadingPosition(),
-                successor.getGeneration());
+                successor.getGeneration(),
+                saver.isSaving());
     }
 }

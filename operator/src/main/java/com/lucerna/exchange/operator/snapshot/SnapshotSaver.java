@@ -22,7 +22,7 @@ final class SnapshotSaver {
     /** Withdrawals wait for the checkpoint, so a save that has lasted this long continues at a higher rate. */
     private static final long LATE_SAVE_NS = TimeUnit.SECONDS.toNanos(20);
 
-    private static final long LATE_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
+    private static final long EXPEDITED_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
 
     private final SnapshotContext context;
     private final SnapshotStore store;
@@ -92,7 +92,7 @@ final class SnapshotSaver {
             } else {
                 int blockBytes = io.writeChunkBlock(current.file(), chunk, chunkBuffer.byteArray(), writtenBytes);
                 if (context.clock().nanoTime() - current.startNs() > LATE_SAVE_NS) {
-                    current.pacer().raiseRate(LATE_BYTES_PER_SECOND);
+                    expediteSave();
                 }
                 current.pacer().consumeBytes(blockBytes);
                 writtenBytes += blockBytes;
@@ -100,6 +100,12 @@ final class SnapshotSaver {
         } catch (UncheckedIOException e) {
             abandonSave();
             throw e;
+        }
+    }
+
+    void expediteSave() {
+        if (save != null) {
+            save.pacer().raiseRate(EXPEDITED_BYTES_PER_SECOND);
         }
     }
 

@@ -35,10 +35,26 @@ class CertificationTest {
         assertThat(node.getStatus())
                 .usingRecursiveComparison()
                 .ignoringFields("lastSaveDurationMs", "lastSnapshotBytes")
-                .isEqualTo(new SnapshotStatus(3, 3, 3, 3, 3, 0, 300, 0, 0, 3, 0, 0));
+                .isEqualTo(new SnapshotStatus(3, 3, 3, 3, 3, 0, 300, 0, 0, 3, 0, 0, false));
         WithdrawalProof proof =
                 cluster.registry.findWithdrawalProof(SyntheticState.ACCOUNT_ID).orElseThrow();
         assertThat(cluster.registry.claimWithdrawal(proof).paidAmount()).isEqualTo(3);
+    }
+
+    @Test
+    void expeditedSaveEndsSooner() {
+        node.saveState(2, 2);
+        nodes.get(1).saveState(2, 2);
+        cluster.runFor(2);
+        node.agent.expediteSave();
+        // Several duty cycles in each millisecond, so that the pacer limits the rate.
+        for (int cycleIndex = 0; cycleIndex < 10_000; cycleIndex++) {
+            node.agent.doWork();
+            nodes.get(1).agent.doWork();
+            cluster.runFor(cycleIndex % 20 == 0 ? 1 : 0);
+        }
+        assertThat(node.getStatus().lastSaveDurationMs())
+                .isLessThan(nodes.get(1).getStatus().lastSaveDurationMs());
     }
 
     @Test

@@ -176,9 +176,10 @@ public final class OperatorServer extends Server {
     /** Adds to the mean duration of a write on each disk until the returned action runs. */
     public Runnable slowDisks(long logDelayMs, long snapshotDelayMs) {
         addDiskDelays(logDelayMs, snapshotDelayMs);
+        Runnable endStall = beginStall();
         return () -> {
             addDiskDelays(-logDelayMs, -snapshotDelayMs);
-            resumeThreads();
+            endStall.run();
         };
     }
 

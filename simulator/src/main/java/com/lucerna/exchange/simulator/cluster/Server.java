@@ -17,6 +17,7 @@ public abstract class Server {
     private @Nullable SimulatedProcess process;
     private int holdCount;
     private int pauseCount;
+    private int stallCount;
 
     Server(Environment environment, String name, String ip) {
         this.environment = environment;
@@ -96,13 +97,17 @@ public abstract class Server {
         if (process != null) {
             process.stallRandomThread(durationMs);
         }
-        return this::resumeThreads;
+        return beginStall();
     }
 
-    final void resumeThreads() {
-        if (process != null) {
-            process.resumeThreads();
-        }
+    /** Returns the action that ends a fault which delays threads. They resume at once unless another such fault lasts. */
+    final Runnable beginStall() {
+        stallCount++;
+        return () -> {
+            if (--stallCount == 0 && process != null) {
+                process.resumeThreads();
+            }
+        };
     }
 
     private void addPauses(int count) {

@@ -78,6 +78,26 @@ class KnownFailuresTest {
     }
 
     @Test
+    void earlyCheckpointWaitsForTheSaveInProgress() {
+        assertPasses(3, 4_000, simulation -> {
+            OperatorServer leader = getLeader(simulation);
+            Runnable restart = listFollowers(simulation).getFirst().wipeDisks();
+            Runnable repair = injectOnAll(simulation, operator -> operator.slowDisks(0, 1_000));
+            simulation.waitUntil(
+                    "a save", () -> leader.createReport().snapshots().isSaving());
+            simulation.workload.placeRestingOrders(3_000);
+            restart.run();
+            simulation.runForMs(300);
+            assertThat(leader.createReport().epoch()).isEqualTo(2);
+
+            repair.run();
+            simulation.waitUntil(
+                    "a checkpoint of that epoch",
+                    () -> leader.createReport().snapshots().certifiedEpoch() == 2);
+        });
+    }
+
+    @Test
     void startingOperatorDoesNotWaitForAnUnreachablePeer() {
         assertPasses(3, LONG_EPOCH_MS, simulation -> {
             simulation.workload.setTrading(true);
