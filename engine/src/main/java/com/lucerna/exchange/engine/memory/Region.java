@@ -64,9 +64,9 @@ public final class Region implements AutoCloseable {
      * Faults in at most one huge page beyond the used part, or below {@code minBytes}; returns whether it did. Concurrent
      * callers get different pages.
      */
-    boolean populateAhead(long minBytes) {
+    boolean populateAhead(long minBytes, long minHeadroomBytes) {
         long used = getUsedBytes();
-        long headroom = Math.clamp(4 * used, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
+        long headroom = Math.clamp(Math.max(4 * used, minHeadroomBytes), MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
         long target = Math.min(Math.max(used + headroom, minBytes), capacityBytes) & -PAGE_BYTES;
         long claimed = populatedBytes.get();
         long start = Math.max(claimed, (used - MAX_BACKLOG_BYTES) & -PAGE_BYTES);

@@ -27,6 +27,9 @@ public final class Store {
     /** The pool is kept populated up to the tables' size divided by this, so that a first freeze takes no faults. */
     private static final int POOL_RESERVE_DIVISOR = 8;
 
+    /** A table that is empty on a calm day can grow by megabytes in a crash, and a huge page's fault takes milliseconds. */
+    private static final int HEADROOM_DIVISOR = 400;
+
     private final List<Region> regions = new ArrayList<>();
     private final List<Table> copiedTables = new ArrayList<>();
     private final Region pool = new Region("copy pool", POOL_CAPACITY_BYTES);
@@ -142,16 +145,17 @@ public final class Store {
             int populatedCount = 0;
             long usedBytes = 0;
             for (int i = 0; i < regions.size(); i++) {
-                Region region = regions.get(i);
-                populatedCount += region.populateAhead(0) ? 1 : 0;
-                usedBytes += region.getUsedBytes();
+                usedBytes += regions.get(i).getUsedBytes();
+            }
+            for (int i = 0; i < regions.size(); i++) {
+                populatedCount += regions.get(i).populateAhead(0, usedBytes / HEADROOM_DIVISOR) ? 1 : 0;
             }
             long maxRecordCount = 0;
             for (int i = 0; i < copiedTables.size(); i++) {
                 maxRecordCount = Math.max(maxRecordCount, copiedTables.get(i).countUsedRecords());
             }
-            populatedCount += sortBuffer.populateAhead(maxRecordCount * RecordSorter.BYTES_PER_RECORD) ? 1 : 0;
-            return populatedCount + (pool.populateAhead(usedBytes / POOL_RESERVE_DIVISOR) ? 1 : 0);
+            populatedCount += sortBuffer.populateAhead(maxRecordCount * RecordSorter.BYTES_PER_RECORD, 0) ? 1 : 0;
+            return populatedCount + (pool.populateAhead(usedBytes / POOL_RESERVE_DIVISOR, 0) ? 1 : 0);
         } finally {
             releaseReference();
         }
