@@ -56,6 +56,13 @@ final class ShardFeeds {
         return relayedFeeds == null ? operatorFeeds : relayedFeeds;
     }
 
+    void setLiveReadEnabled(boolean isEnabled) {
+        operatorFeeds.setLiveReadEnabled(isEnabled);
+        if (relayedFeeds != null) {
+            relayedFeeds.setLiveReadEnabled(isEnabled);
+        }
+    }
+
     void flush() {
         operatorFeeds.flush();
         if (relayedFeeds != null) {
