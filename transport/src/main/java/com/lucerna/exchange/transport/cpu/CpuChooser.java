@@ -14,7 +14,13 @@ final class CpuChooser {
     /** A thread that polls takes its whole CPU, so the unclaimed ones must have this much idle time together. */
     private static final double MIN_IDLE_CPU_COUNT = 1.5;
 
+    private static final double SATURATED_IDLE_CPU_COUNT = 0.2;
+
     private CpuChooser() {}
+
+    static boolean isSaturated(BitSet unclaimedCpus, IntToDoubleFunction idleShareByCpu) {
+        return unclaimedCpus.stream().mapToDouble(idleShareByCpu).sum() < SATURATED_IDLE_CPU_COUNT;
+    }
 
     static int getMinUnclaimedCount(int allowedCount) {
         return Math.max(MIN_UNCLAIMED_COUNT, allowedCount / MIN_UNCLAIMED_FRACTION_DENOMINATOR);

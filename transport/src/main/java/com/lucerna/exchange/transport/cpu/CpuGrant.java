@@ -56,6 +56,18 @@ final class CpuGrant {
         }
     }
 
+    /**
+     * Gives a polling thread's CPU back once the unclaimed ones have been saturated for long. The limit differs between
+     * threads, so that only as many are released as it takes.
+     */
+    void releaseIfOthersStarve(int saturatedIntervalCount) throws IOException {
+        int limit = request.saturatedIntervalCount + threadId % request.saturatedIntervalCount;
+        if (claim != null && request.directory == null && saturatedIntervalCount > limit) {
+            releaseCpu();
+            busyIntervalCount = -MAX_IDLE_INTERVAL_COUNT;
+        }
+    }
+
     boolean hasCpu() {
         return claim != null;
     }

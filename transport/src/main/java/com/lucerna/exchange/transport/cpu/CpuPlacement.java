@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,10 @@ public final class CpuPlacement {
     private final WaitReader waitReader;
     private final Queue<CpuGrant> grants = new ConcurrentLinkedQueue<>();
     private Map<Integer, BitSet> masksByThreadId = Map.of();
-    /** The sample of the previous interval, if a thread needed a CPU then. */
+    /** The sample of the previous interval, if a thread had or needed a CPU then. */
     private @Nullable CpuTimes previousTimes;
+
+    private int saturatedIntervalCount;
 
     /** Reads the total time for which a thread of this process was runnable and not running. */
     interface WaitReader {
@@ -129,23 +132,27 @@ public final class CpuPlacement {
                 grants.remove(grant);
             }
         }
-        CpuTimes earlier = previousTimes;
-        CpuTimes latest = grants.stream().anyMatch(CpuGrant::needsCpu) ? timesReader.get() : null;
-        previousTimes = latest;
         BitSet unclaimedCpus = getUnclaimedCpus(claims);
-        for (CpuGrant grant : grants) {
-            if (earlier != null && latest != null && grant.needsCpu()) {
-                claimCpu(
-                        grant,
-                        claims,
-                        CpuChooser.listCandidates(
-                                unclaimedCpus,
-                                grant.hasCpu() ? 0 : CpuChooser.getMinUnclaimedCount(allowedCpus.cardinality()),
-                                cpu -> latest.computeIdleShare(cpu, earlier)));
-                claims = CpuClaim.readTable(namespace);
-                unclaimedCpus = getUnclaimedCpus(claims);
+        CpuTimes earlier = previousTimes;
+        CpuTimes latest =
+                grants.stream().anyMatch(grant -> grant.hasCpu() || grant.needsCpu()) ? timesReader.get() : null;
+        previousTimes = latest;
+        if (earlier != null && latest != null) {
+            IntToDoubleFunction idleShareByCpu = cpu -> latest.computeIdleShare(cpu, earlier);
+            saturatedIntervalCount =
+                    CpuChooser.isSaturated(unclaimedCpus, idleShareByCpu) ? saturatedIntervalCount + 1 : 0;
+            for (CpuGrant grant : grants) {
+                grant.releaseIfOthersStarve(saturatedIntervalCount);
+                if (grant.needsCpu()) {
+                    int minUnclaimedCount =
+                            grant.hasCpu() ? 0 : CpuChooser.getMinUnclaimedCount(allowedCpus.cardinality());
+                    claimCpu(
+                            grant, claims, CpuChooser.listCandidates(unclaimedCpus, minUnclaimedCount, idleShareByCpu));
+                    claims = CpuClaim.readTable(namespace);
+                    unclaimedCpus = getUnclaimedCpus(claims);
+                }
+                grant.preventHalts(namespace);
             }
-            grant.preventHalts(namespace);
         }
         // Processes with other allowed CPUs can claim all of this one's.
         return unclaimedCpus.isEmpty() ? allowedCpus : unclaimedCpus;

@@ -13,29 +13,33 @@ public final class CpuRequest {
     /** The number of consecutive busy intervals before a grant. Threads with a higher one get the remaining CPUs. */
     final int busyIntervalCount;
 
+    /** The least number of intervals for which the other threads must starve before this one gives its CPU back. */
+    final int saturatedIntervalCount;
+
     /** One value, alone on its cache line. */
     private final AtomicLongArray workCount = new AtomicLongArray(2 * COUNT_INDEX + 1);
 
     private volatile boolean isGranted;
 
-    private CpuRequest(@Nullable Path directory, int busyIntervalCount) {
+    private CpuRequest(@Nullable Path directory, int busyIntervalCount, int saturatedIntervalCount) {
+        this.saturatedIntervalCount = saturatedIntervalCount;
         this.directory = directory;
         this.busyIntervalCount = busyIntervalCount;
     }
 
     /** For a server's thread that polls while it has the CPU. */
     public static CpuRequest forServer() {
-        return new CpuRequest(null, 1);
+        return new CpuRequest(null, 1, 24);
     }
 
     /** For a polling thread of a load generator, which must not take a CPU that a server needs. */
     public static CpuRequest forLoad() {
-        return new CpuRequest(null, 4);
+        return new CpuRequest(null, 4, 12);
     }
 
     /** For a thread that waits for the disk of {@code directory}. It blocks, on a CPU that is kept from halting. */
     public static CpuRequest forDiskWriter(Path directory) {
-        return new CpuRequest(directory, 1);
+        return new CpuRequest(directory, 1, 1);
     }
 
     /** Counts items of work. Only the requesting thread calls it. */

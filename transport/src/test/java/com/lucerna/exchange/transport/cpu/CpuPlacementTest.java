@@ -22,6 +22,8 @@ class CpuPlacementTest {
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
     private long sampleCount;
     private long waitNs;
+    private long idleTickCount;
+    private boolean isSaturated;
 
     @AfterEach
     void stopThread() {
@@ -84,6 +86,22 @@ class CpuPlacementTest {
     }
 
     @Test
+    void givesACpuBackWhileTheOthersAreSaturated() throws Exception {
+        CpuPlacement placement = createPlacement();
+        CpuRequest request = CpuRequest.forServer();
+        placement.addRequest(request);
+        runIntervals(placement, request, 1_000, 2);
+        isSaturated = true;
+        runIntervals(placement, request, 1_000, 24);
+        assertThat(request.isPollingAllowed()).isTrue();
+        runIntervals(placement, request, 1_000, 24);
+        assertThat(request.isPollingAllowed()).isFalse();
+        isSaturated = false;
+        runIntervals(placement, request, 1_000, 42);
+        assertThat(request.isPollingAllowed()).isTrue();
+    }
+
+    @Test
     void confinesAThreadButNotTheProcessesThatItStarts() throws Exception {
         BitSet allowedCpus = SchedulerCalls.getAffinity(0);
         var placement = new CpuPlacement(namespace, allowedCpus, this::createIdleTimes, _ -> waitNs);
@@ -109,8 +127,10 @@ class CpuPlacementTest {
 
     private CpuTimes createIdleTimes() {
         sampleCount++;
+        idleTickCount += isSaturated ? 0 : 1;
         return CpuTimes.parseTimes(IntStream.range(0, CPU_COUNT)
-                .mapToObj(cpu -> "cpu" + cpu + " 0 0 0 " + sampleCount + " 0 0 0 0")
+                .mapToObj(
+                        cpu -> "cpu" + cpu + " " + (sampleCount - idleTickCount) + " 0 0 " + idleTickCount + " 0 0 0 0")
                 .toList());
     }
 
