@@ -58,7 +58,6 @@ public final class GatewayShard implements Agent {
     private final ClientOutput output;
     private final ClientTable clients;
     private final ShardFeeds feeds;
-    private final FeedDeferral feedDeferral = new FeedDeferral();
     private final SessionService sessions;
     private final RequestIntake intake;
     private final OutcomeTracker outcomes;
@@ -120,14 +119,8 @@ public final class GatewayShard implements Agent {
         }
         feeds.flush();
         workCount += output.flushEvents(/* isIdle= */ workCount == 0);
-        long cycleNs = workCount == 0 ? 0 : systemClock.nanoTime() - nowNs;
         if (workCount > 0) {
-            metrics.dutyCycleNs.recordValue(cycleNs);
-        }
-        boolean wasDeferring = feedDeferral.isDeferring();
-        feedDeferral.recordCycle(nowNs, cycleNs);
-        if (feedDeferral.isDeferring() != wasDeferring) {
-            feeds.setLiveReadEnabled(wasDeferring);
+            metrics.dutyCycleNs.recordValue(systemClock.nanoTime() - nowNs);
         }
         return workCount;
     }

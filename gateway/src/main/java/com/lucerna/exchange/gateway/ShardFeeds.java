@@ -56,13 +56,6 @@ final class ShardFeeds {
         return relayedFeeds == null ? operatorFeeds : relayedFeeds;
     }
 
-    void setLiveReadEnabled(boolean isEnabled) {
-        operatorFeeds.setLiveReadEnabled(isEnabled);
-        if (relayedFeeds != null) {
-            relayedFeeds.setLiveReadEnabled(isEnabled);
-        }
-    }
-
     void flush() {
         operatorFeeds.flush();
         if (relayedFeeds != null) {

@@ -159,12 +159,6 @@ public final class OperatorLink {
         send(begin(queryEncoder).readId(queryId).accountId(accountId).putQuery(query, 0, query.length));
     }
 
-    public void setReadEnabled(boolean isEnabled) {
-        if (link != null) {
-            link.setReadEnabled(isEnabled);
-        }
-    }
-
     public void flush() {
         if (needsFlush && link != null) {
             needsFlush = false;

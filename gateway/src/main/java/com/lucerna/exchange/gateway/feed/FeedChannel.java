@@ -72,12 +72,6 @@ final class FeedChannel {
         }
     }
 
-    void setReadEnabled(boolean isEnabled) {
-        if (link != null) {
-            link.setReadEnabled(isEnabled);
-        }
-    }
-
     void flush() {
         if (link != null) {
             link.flush();

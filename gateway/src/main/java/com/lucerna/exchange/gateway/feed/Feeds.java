@@ -95,11 +95,6 @@ public final class Feeds {
         bulkChannel.sendQuery(queryId, query);
     }
 
-    /** Stops or resumes the reading of live events, which meanwhile wait at their source. */
-    public void setLiveReadEnabled(boolean isEnabled) {
-        liveChannel.setReadEnabled(isEnabled);
-    }
-
     public void flush() {
         liveChannel.flush();
         bulkChannel.flush();
