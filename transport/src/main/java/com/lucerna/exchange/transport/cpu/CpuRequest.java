@@ -29,12 +29,12 @@ public final class CpuRequest {
 
     /** For a server's thread that polls while it has the CPU. */
     public static CpuRequest forServer() {
-        return new CpuRequest(null, 1, 24);
+        return new CpuRequest(null, 1, 16);
     }
 
     /** For a polling thread of a load generator, which must not take a CPU that a server needs. */
     public static CpuRequest forLoad() {
-        return new CpuRequest(null, 4, 12);
+        return new CpuRequest(null, 4, 4);
     }
 
     /** For a thread that waits for the disk of {@code directory}. It blocks, on a CPU that is kept from halting. */

@@ -92,9 +92,9 @@ class CpuPlacementTest {
         placement.addRequest(request);
         runIntervals(placement, request, 1_000, 2);
         isSaturated = true;
-        runIntervals(placement, request, 1_000, 24);
+        runIntervals(placement, request, 1_000, 16);
         assertThat(request.isPollingAllowed()).isTrue();
-        runIntervals(placement, request, 1_000, 24);
+        runIntervals(placement, request, 1_000, 16);
         assertThat(request.isPollingAllowed()).isFalse();
         isSaturated = false;
         runIntervals(placement, request, 1_000, 42);
