@@ -92,7 +92,7 @@ public final class SessionGroup implements Agent {
     }
 
     /** Ends every open session without a logout, and gives each pending request an outcome. */
-    void failSessions(String reason, Consumer<Throwable> errorHandler) {
+    public void failSessions(String reason, Consumer<Throwable> errorHandler) {
         for (ExchangeSession session : List.copyOf(sessions)) {
             try {
                 if (!session.isClosed()) {

@@ -31,8 +31,7 @@ public final class SessionThread implements AutoCloseable {
         this(name, loop -> loop.createNetwork(TlsCredentials.loadAuthority(authorityFile)));
     }
 
-    /** Starts the thread, on the network that {@code networkFactory} creates for its loop. */
-    public SessionThread(String name, Function<AgentLoop, Network> networkFactory) {
+    SessionThread(String name, Function<AgentLoop, Network> networkFactory) {
         loop = new AgentLoop(name, this::handleFailure).setMaxBlockNs(TIMER_RESOLUTION_NS);
         group = new SessionGroup(
                 networkFactory.apply(loop),

@@ -2,7 +2,6 @@ package com.lucerna.exchange.gateway;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.telemetry.Metrics;
-import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.Network;
 import java.util.function.Function;
 
@@ -15,9 +14,10 @@ public interface GatewayExtension {
      * Starts the service and returns without waiting for a leader. The gateway's client port is already bound. An
      * exception stops the process.
      *
-     * @param networkFactory creates a network for a loop, whose links reach one of this gateway's shards through memory
+     * @param networkFactory creates a network whose links reach one of this gateway's shards through memory. It takes the
+     *     action that wakes the network's thread
      */
-    void start(Deployment deployment, int gatewayIndex, Metrics metrics, Function<AgentLoop, Network> networkFactory);
+    void start(Deployment deployment, int gatewayIndex, Metrics metrics, Function<Runnable, Network> networkFactory);
 
     /** Stops the service. It is called before the gateway drains, so the service's own sessions can still log out. */
     void stop();

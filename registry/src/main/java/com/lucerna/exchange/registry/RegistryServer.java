@@ -3,13 +3,12 @@ package com.lucerna.exchange.registry;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.transport.ChannelQuotas;
+import com.lucerna.exchange.transport.EventLoops;
 import com.lucerna.exchange.transport.SourceQuota;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
@@ -18,7 +17,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -29,8 +27,7 @@ public final class RegistryServer implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 4_096;
     private static final int THREAD_COUNT = 2;
 
-    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-            THREAD_COUNT, new DefaultThreadFactory("registry", true), EpollIoHandler.newFactory());
+    private final EventLoopGroup eventLoops = EventLoops.createLoops("registry", THREAD_COUNT);
     private final RequestScheduler scheduler = new RequestScheduler();
     private final InetSocketAddress boundAddress;
 

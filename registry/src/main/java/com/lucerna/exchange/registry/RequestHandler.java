@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -57,7 +58,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     /** Null once the body is too large. The rest is read and discarded, so that the client gets the refusal. */
     private @Nullable ByteArrayOutputStream body;
 
-    private boolean isAnswering;
+    private @Nullable CompletableFuture<FullHttpResponse> answer;
     private @Nullable Future<?> timeout;
 
     RequestHandler(RegistryRoutes routes, RequestScheduler scheduler, SourceQuota<Channel> connections, Object source) {
@@ -87,7 +88,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-        if (isAnswering
+        if (answer != null
                 || !message.decoderResult().isSuccess()
                 || !context.channel().isWritable()) {
             context.close();
@@ -108,21 +109,20 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void startAnswer(ChannelHandlerContext context, HttpRequest head, byte @Nullable [] content) {
-        isAnswering = true;
+
         cancelTimeout();
-        scheduler
-                .scheduleRequest(source, () -> answerRequest(head, content))
-                .whenCompleteAsync(
-                        (response, failure) -> {
-                            isAnswering = false;
-                            startTimeout(context);
-                            if (failure == null) {
-                                context.writeAndFlush(response);
-                            } else {
-                                context.close();
-                            }
-                        },
-                        context.executor());
+        answer = scheduler.scheduleRequest(source, () -> answerRequest(head, content));
+        answer.whenCompleteAsync(
+                (response, failure) -> {
+                    answer = null;
+                    startTimeout(context);
+                    if (failure == null) {
+                        context.writeAndFlush(response);
+                    } else {
+                        context.close();
+                    }
+                },
+                context.executor());
     }
 
     private FullHttpResponse answerRequest(HttpRequest head, byte @Nullable [] content) {
@@ -178,6 +178,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        if (answer != null) {
+            answer.cancel(false);
+        }
         cancelTimeout();
     }
 

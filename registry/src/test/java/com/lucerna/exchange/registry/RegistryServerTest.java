@@ -117,6 +117,23 @@ class RegistryServerTest {
         }
     }
 
+    @Test
+    void forgetsAWaitingRequestThatIsCancelled() {
+        try (var scheduler = new RequestScheduler()) {
+            var started = new CompletableFuture<Boolean>();
+            var release = new CompletableFuture<Boolean>();
+            var running = scheduler.scheduleRequest("a", () -> started.complete(true) && release.join());
+            started.join();
+
+            scheduler.scheduleRequest("a", () -> 1).cancel(false);
+
+            int waitingCount = scheduler.countWaitingRequests();
+            release.complete(true);
+            assertThat(waitingCount).isZero();
+            assertThat(running.join()).isTrue();
+        }
+    }
+
     private RegistryServer startServer(Role role, String host) {
         Path keyFile = issueCertificate(role, host);
         var server = new RegistryServer(

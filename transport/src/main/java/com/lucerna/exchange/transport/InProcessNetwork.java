@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's network whose {@link LinkKind#CLIENT} port other threads of the process reach through memory. Their frames
@@ -41,10 +42,10 @@ public final class InProcessNetwork implements Network {
         var toServer = new EventChannel<Endpoint>(wakeClient, wakeServer);
         var toClient = new EventChannel<Endpoint>(wakeServer, wakeClient);
         Side[] sides = Arrays.copyOf(serverSides, serverSides.length + 1);
-        sides[sides.length - 1] = new Side(toServer, toClient);
+        sides[sides.length - 1] = new Side(toServer, toClient, Endpoint::handleEvent);
         serverSides = sides;
         return new ClientNetwork(
-                new Side(toClient, toServer),
+                new Side(toClient, toServer, Endpoint::handleClientEvent),
                 sides[sides.length - 1],
                 Objects.requireNonNull(clientListener, "the server does not listen"));
     }
@@ -105,12 +106,14 @@ public final class InProcessNetwork implements Network {
     private static final class Side {
         final EventChannel<Endpoint> input;
         final EventChannel<Endpoint> output;
+        final EventChannel.Handler<Endpoint> handler;
         final ArrayDeque<Endpoint> resumedEndpoints = new ArrayDeque<>();
 
         /** Whether a flush found no free batch. Frames that nobody has flushed wait, and wake no thread. */
         boolean isFlushPending;
 
-        Side(EventChannel<Endpoint> input, EventChannel<Endpoint> output) {
+        Side(EventChannel<Endpoint> input, EventChannel<Endpoint> output, EventChannel.Handler<Endpoint> handler) {
+            this.handler = handler;
             this.input = input;
             this.output = output;
         }
@@ -128,7 +131,7 @@ public final class InProcessNetwork implements Network {
             for (int count = 0; count < resumedCount; count++) {
                 resumedEndpoints.remove().deliverHeldFrames();
             }
-            return resumedCount + input.readEvents(Endpoint::handleEvent);
+            return resumedCount + input.readEvents(handler);
         }
     }
 
@@ -166,6 +169,16 @@ public final class InProcessNetwork implements Network {
             } else if (isOpen) {
                 heldFrames.add(new byte[length]);
                 buffer.getBytes(offset, heldFrames.getLast());
+            }
+        }
+
+        /** A batch holds the frames of other links too, so a client's exception ends only its own link. */
+        void handleClientEvent(int code, DirectBuffer buffer, int offset, int length) {
+            try {
+                handleEvent(code, buffer, offset, length);
+            } catch (RuntimeException | Error exception) {
+                LoggerFactory.getLogger(InProcessNetwork.class).error("a link's listener failed", exception);
+                close();
             }
         }
 

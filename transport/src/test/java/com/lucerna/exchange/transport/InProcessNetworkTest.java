@@ -67,6 +67,24 @@ final class InProcessNetworkTest {
     }
 
     @Test
+    void closesOnlyTheLinkWhoseListenerFailed() {
+        var other = new LinkRecorder();
+        clientNetwork.connect(address, LinkKind.CLIENT, other);
+        pollBoth();
+        client.onFrame = () -> {
+            throw new IllegalStateException("planted in the listener");
+        };
+
+        server.links.forEach(serverLink -> serverLink.send(new UnsafeBuffer(new byte[] {7}), 0, 1));
+        server.links.getFirst().flush();
+        pollBoth();
+
+        assertThat(client.closeReasons).hasSize(1);
+        assertThat(other.frames).hasSize(1);
+        assertThat(other.closeReasons).isEmpty();
+    }
+
+    @Test
     void reportsAndBoundsWhatThePeerDoesNotRead() {
         var frame = new UnsafeBuffer(new byte[1 << 20]);
         int frameCount = 0;

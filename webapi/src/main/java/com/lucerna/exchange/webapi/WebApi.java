@@ -12,8 +12,8 @@ import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Routes calls from the network threads: those with an API key to the thread of the accounts' sessions, and public ones
- * to another, so that they never delay an order. Immutable.
+ * Routes calls: those with an API key to the accounts' sessions, and public ones to a thread of their own, so that
+ * building their replies never delays an order. Immutable.
  */
 final class WebApi {
     /** The weight of a public call that may describe every market. */
@@ -30,7 +30,7 @@ final class WebApi {
             EpochClock clock) {
         this.publicData = publicData;
         this.accounts = accounts;
-        var markets = new MarketEndpoints(publicData.state(), quoteAsset, clock);
+        var markets = new MarketEndpoints(publicData.getState(), quoteAsset, clock);
         addPublic("GET /fapi/v1/ping", 1, _ -> completedFuture(Json.createObject()));
         addPublic(
                 "GET /fapi/v1/time", 1, _ -> completedFuture(Json.createObject().put("serverTime", clock.time())));
@@ -43,7 +43,7 @@ final class WebApi {
         addMarketRoute("GET /fapi/v1/openInterest", markets::getOpenInterest);
         addMarketRoute("GET /fapi/v1/leverageBracket", markets::getLeverageBrackets);
 
-        var orders = new OrderEndpoints(accounts.state().getCatalog());
+        var orders = new OrderEndpoints(accounts.getState().getCatalog());
         addSigned("POST /fapi/v1/order", orders::placeOrder);
         addSigned("PUT /fapi/v1/order", orders::amendOrder);
         addSigned("DELETE /fapi/v1/order", orders::cancelOrder);
@@ -54,7 +54,7 @@ final class WebApi {
         addSigned("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
         addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
 
-        var balances = new AccountEndpoints(accounts.state().getCatalog(), publicData, quoteAsset);
+        var balances = new AccountEndpoints(accounts.getState().getCatalog(), publicData, quoteAsset);
         addSigned("GET /fapi/v3/account", (account, _) -> balances.getAccount(account));
         addSigned("GET /fapi/v3/positionRisk", balances::listPositions);
         addSigned("GET /fapi/v1/userTrades", balances::listTrades);

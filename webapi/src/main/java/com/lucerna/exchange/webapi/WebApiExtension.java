@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
-import com.lucerna.exchange.client.SessionThread;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
@@ -11,8 +10,10 @@ import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.telemetry.Metrics;
-import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.EventLoops;
 import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.cpu.CpuRequest;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.agrona.concurrent.EpochClock;
@@ -37,7 +39,7 @@ public final class WebApiExtension implements GatewayExtension {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The next period repeats a failed refresh.
     public void start(
-            Deployment deployment, int gatewayIndex, Metrics metrics, Function<AgentLoop, Network> networkFactory) {
+            Deployment deployment, int gatewayIndex, Metrics metrics, Function<Runnable, Network> networkFactory) {
         WebSettings settings = deployment.loadSettings("web", WebSettings.class, WebSettings.DEFAULTS);
         if (!settings.enabled()) {
             return;
@@ -55,10 +57,13 @@ public final class WebApiExtension implements GatewayExtension {
         SessionOptions observerOptions =
                 optionsFactory.apply(ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
-        var publicData = SessionExecutor.createExecutor(
-                startThread("web-public", networkFactory),
+        EventLoopGroup connectionLoops =
+                addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forServer));
+        var publicData = new SessionExecutor<>(
+                addLoops(EventLoops.createLoops("web-public", 1)).next(),
+                networkFactory,
                 group -> new PublicData(group, observerOptions, fills, settings.maxStreams()));
-        var accounts = SessionExecutor.createExecutor(startThread("web-accounts", networkFactory), group -> {
+        var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, group -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(
                     catalog,
@@ -67,24 +72,29 @@ public final class WebApiExtension implements GatewayExtension {
                     clock,
                     settings.maxSessions());
         });
+        stopActions.push(publicData::close);
+        stopActions.push(accounts::close);
         var server = new WebServer(
+                connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
-                settings,
                 new Caller.Policy(masterSecrets, clock, settings),
                 new WebApi(publicData, accounts, settings.quoteAsset(), clock));
         stopActions.push(server::close);
         var exchangeMetrics = new ExchangeMetrics(metrics);
-        server.scheduleEvery(MAINTENANCE_PERIOD_MS, () -> {
-            accounts.runAction(AccountSessions::closeIdleAccounts);
-            publicData.submitTask(exchangeMetrics::refresh);
-        });
+        connectionLoops.scheduleWithFixedDelay(
+                () -> {
+                    accounts.runAction(AccountSessions::closeIdleAccounts);
+                    publicData.submitTask(exchangeMetrics::refresh);
+                },
+                MAINTENANCE_PERIOD_MS,
+                MAINTENANCE_PERIOD_MS,
+                TimeUnit.MILLISECONDS);
     }
 
-    private SessionThread startThread(String name, Function<AgentLoop, Network> networkFactory) {
-        var thread = new SessionThread(name, networkFactory);
-        stopActions.push(thread::close);
-        return thread;
+    private EventLoopGroup addLoops(EventLoopGroup loops) {
+        stopActions.push(() -> loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+        return loops;
     }
 
     private static SslContext createTlsContext(Deployment deployment, int gatewayIndex) {

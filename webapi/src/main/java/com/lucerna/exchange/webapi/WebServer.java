@@ -7,9 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -24,9 +24,8 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
-import java.util.concurrent.TimeUnit;
 
 /** Accepts HTTPS and secure WebSocket connections, within limits of count, size and idle time. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
@@ -36,13 +35,12 @@ final class WebServer implements AutoCloseable {
 
     private static final int IDLE_TIMEOUT_S = 60;
 
-    private final EventLoopGroup eventLoops;
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
 
-    WebServer(InetSocketAddress address, SslContext tls, WebSettings settings, Caller.Policy policy, WebApi api) {
+    WebServer(EventLoopGroup eventLoops, InetSocketAddress address, SslContext tls, Caller.Policy policy, WebApi api) {
         // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                settings.threadCount(), new DefaultThreadFactory("web", true), EpollIoHandler.newFactory());
+
         var binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
@@ -50,6 +48,7 @@ final class WebServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         var caller = new Caller(policy, channel);
+                        channels.add(channel);
                         if (channel.isOpen()) {
                             addHandlers(channel, tls, api, caller);
                         }
@@ -58,9 +57,9 @@ final class WebServer implements AutoCloseable {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            close();
             throw new UserInputException("cannot listen on web_port address=" + address + ": " + binding.cause());
         }
+        channels.add(binding.channel());
     }
 
     private static void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
@@ -101,10 +100,6 @@ final class WebServer implements AutoCloseable {
 
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    }
-
-    void scheduleEvery(long periodMs, Runnable task) {
-        eventLoops.scheduleWithFixedDelay(task, periodMs, periodMs, TimeUnit.MILLISECONDS);
+        channels.close().awaitUninterruptibly();
     }
 }

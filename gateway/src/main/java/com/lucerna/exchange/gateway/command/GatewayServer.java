@@ -152,9 +152,9 @@ final class GatewayServer implements AutoCloseable {
     }
 
     /** The shards take turns. */
-    private Network createExtensionNetwork(AgentLoop loop) {
+    private Network createExtensionNetwork(Runnable wakeClient) {
         Collections.rotate(shardNetworks, 1);
-        return shardNetworks.getFirst().createClientNetwork(loop::wake);
+        return shardNetworks.getFirst().createClientNetwork(wakeClient);
     }
 
     private GatewayStatus getStatus() {

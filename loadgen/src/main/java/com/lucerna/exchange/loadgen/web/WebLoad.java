@@ -14,16 +14,15 @@ import com.lucerna.exchange.loadgen.result.Timing;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.workload.Flow;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.transport.EventLoops;
+import com.lucerna.exchange.transport.cpu.CpuRequest;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +42,11 @@ public final class WebLoad implements AutoCloseable {
     private static final double MAX_SEND_LAG_SECONDS = 30;
     private static final int MAX_CALLS_PER_TASK = 256;
 
+    /** Few busy threads need fewer CPUs and less compilation than one in every worker. */
+    private static final double CALLS_PER_THREAD_SECOND = 10_000;
+
     private final RunContext context;
-    private final EventLoopGroup eventLoop =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("web-load", true), EpollIoHandler.newFactory());
+    private final EventLoopGroup eventLoop = EventLoops.createPollingLoops("web-load", 1, CpuRequest::forLoad);
     private final List<WebTrader> traders = new ArrayList<>();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final HistoryChecker history;
@@ -61,11 +62,13 @@ public final class WebLoad implements AutoCloseable {
         random = plan.getStreams().createStream(Purpose.WEB, workerIndex);
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Roles roles = plan.getRoles();
-        if (workerIndex < roles.getWebTraderCount()) {
+        int senderCount = Math.min(plan.getWorkerCount(), (int)
+                Math.ceil(context.getWorkload().getPeakWebRate() / CALLS_PER_THREAD_SECOND));
+        if (workerIndex < senderCount) {
             var transport = new WebConnection.Transport(
                     new Bootstrap().group(eventLoop).channel(EpollSocketChannel.class),
                     createTlsContext(context.deployment()));
-            for (int rank = workerIndex; rank < roles.getWebTraderCount(); rank += plan.getWorkerCount()) {
+            for (int rank = workerIndex; rank < roles.getWebTraderCount(); rank += senderCount) {
                 traders.add(createTrader(transport, rank));
             }
         }
