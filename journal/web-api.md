@@ -1,9 +1,10 @@
 # The web API
 
-## On the SDK, over loopback
+## On the SDK
 
 The API could have been a second front end inside the gateway shard. That saves a TLS hop, but puts JSON parsing on the
-order path's thread and needs a second copy of the session logic. It is instead a client of the binary protocol.
+order path's thread and needs a second copy of the session logic. It is instead a client of the binary protocol,
+at first over loopback and now [through memory](#latency-at-10000-calls-a-second).
 
 ## Reads that must not be stale (P4)
 
@@ -25,15 +26,55 @@ would not know. They now derive from the API key. They no longer expire, which t
 
 ## Latency at 10,000 calls a second
 
-`acceptance/web-load.js`, half REST and half WebSocket, three runs at 327839d on one 32-core machine. The target is a p99
-within 2 ms of the binary protocol's, which should itself move by under 10%. It is missed.
+The target is a p99 within 2 ms of the binary protocol's, which should itself move by under 10%.
 
-| Run | REST p50 / p99, ms | WebSocket p50 / p99, ms | Binary p99 before / during, ms |
-| --- | --- | --- | --- |
-| 1 | 1.7 / 17.6 | 2.0 / 18.9 | 5.1 / 14.4 |
-| 2 | 1.6 / 7.2 | 1.6 / 7.8 | 2.7 / 2.8 |
-| 3 | 1.8 / 9.6 | 1.9 / 11.8 | 3.0 / 4.5 |
+### Measuring it
 
-No call failed. The tool's set-up took longer than planned, so only 2, 9 and 6 of the 15 measured seconds overlapped the
-binary load of 200,000/s (on 2 million orders); the rest overlapped the bench's final reads. The tail was not profiled.
-Suspects: cold compiled code after a 10 s warm-up, the Node.js generator, and the blocking thread hand-offs.
+A Node.js tool first gave p99 of 7.2 to 18.9 ms in three runs at 327839d, of which only 2 to 9 of 15 s overlapped the
+binary load. It is gone: `web_orders_per_s` makes the bench offer the web load, in 5 s phases that alternate with phases
+without it, so that steal and checkpoints fall on both alike. The first version of that sent one call for each turn of its
+event loop and fell 160 s behind on a busy machine; it now sends all that are due.
+
+Its first full run broke P2 19 times. Calls that waited for a key's login, or for the market list, were dependents of one
+`CompletableFuture`, and those run last-in first-out. Each key's calls now start in order.
+
+### Runs
+
+One run each, in order, on the reference load. Latencies are in ms. The rows differ in more than the web API, so only
+rows 4 and 5 are close to a comparison of one change.
+
+| | Web API | Placement; gateways | REST p50 / p99 | Binary p99 without / with | Web threads' CPU |
+| --- | --- | --- | --- | --- | --- |
+| 1 | As reviewed: 2 threads for connections, 1 for sessions, loopback TLS | Spinning, no pinning; 4 | 6.8 / 47 | 8.4 / 109 | |
+| 2 | Authentication moved to the connections' threads, with a cached HMAC; public data on its own thread | No CPU was granted; 4 | 5.5 / 27 | 8.8 / 32 | 3.0 cores |
+| 3 | Links through memory, 1 thread for connections | About 25 of 29 CPUs claimed; 4 | The generator fell 30 s behind | | |
+| 4 | The same, with the web rate raised in steps | About 20 claimed; 3 | 1.6 / 8.9 | 2.9 / 3.2 | 0.7 cores |
+| 5 | Sessions on the connections' thread; it and the generator's poll on CPUs of their own | About 24 claimed; 3 | 0.65 / 2.3 | 2.4 / 2.5 | 3 polling |
+
+Rows 2 and 3 had 3 million resting orders. Row 1 had 66 s of steal, and row 4 had 27 s.
+
+### What the profile showed
+
+- At 1,500 calls a second on one gateway, a call cost 266 µs on the connections' threads and 195 µs on the sessions'.
+  System calls were about a third, and no other method above 4%. Similar parsing, futures and formatting take 3 µs in a warm
+  loop, so the cost was wake-ups and cold caches, not JSON or HMAC, which had been the suspects. Removing threads was the fix.
+- Over loopback each call also cost a shard a read and two writes, which is what moved the binary p99.
+- In row 4 the tail was the wait for a shared CPU at each of six wake-ups: the generator's send lag alone had a p99 of
+  2.7 ms.
+- `-XX:PerMethodTrapLimit=0` was suspected, because lambdas were allocated through the runtime. The warm loop took 2.2 to
+  2.7 µs with it and 2.8 to 3.1 µs without, so it stays.
+- A cold web API is slow. In row 5's first 15 s, at 1,000 calls a second, p99 was 1.2 s, most of it (0.9 s) the lag of the
+  equally cold generator. Row 3 never recovered from a cold start at the full rate on about four shared CPUs. There is no
+  warm-up of the web API at start.
+
+### Not done
+
+- A shard of its own for the web API would add links to every operator, and a witness.
+- A cancel also reads its order, for the fields of the reply. A cache would save 5,000 reads a second, but could miss an
+  amend acknowledged at another gateway (P4).
+
+## Depth that never arrived
+
+A subscriber with over 64 KiB queued skips snapshots. The count included frames that had not been flushed yet, and all of a
+subscriber's markets are due together, so with more than about ten markets of 200 levels the rest were skipped. Found while
+sizing the in-memory links; `FeedTest` failed before the fix.

@@ -19,6 +19,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +69,23 @@ class RegistryServerTest {
         assertThat(anonymous.getStatus().lastDepositNumber()).isZero();
         assertThat(createOperatorClient(server).fundAccounts(LARGE_REQUEST).lastDepositNumber())
                 .isEqualTo(5_000);
+    }
+
+    @Test
+    void refusesAnOversizedBodyEvenWithACertificate() throws Exception {
+        RegistryServer server = startServer(Role.REGISTRY, "127.0.0.1");
+        var request = HttpRequest.newBuilder(getUri(server).resolve("/v1/fundings"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[RequestHandler.MAX_BODY_BYTES + 1]))
+                .build();
+
+        try (HttpClient client = HttpClient.newBuilder()
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(createOperatorContext())
+                .build()) {
+            assertThat(client.send(request, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("REQUEST_TOO_LARGE", "maxBytes=" + RequestHandler.MAX_BODY_BYTES);
+        }
     }
 
     @Test
@@ -145,15 +165,20 @@ class RegistryServerTest {
     }
 
     private HttpRegistry createOperatorClient(RegistryServer server) {
+        return createClient(server, createOperatorContext());
+    }
+
+    private SSLContext createOperatorContext() {
         Path keyFile = issueCertificate(Role.OPERATOR, "127.0.0.1");
-        return createClient(
-                server,
-                RegistryTls.createClientContext(authorityFile, keyFile.resolveSibling("certificate.pem"), keyFile));
+        return RegistryTls.createClientContext(authorityFile, keyFile.resolveSibling("certificate.pem"), keyFile);
+    }
+
+    private static URI getUri(RegistryServer server) {
+        return URI.create("https://127.0.0.1:" + server.getAddress().getPort());
     }
 
     private HttpRegistry createClient(RegistryServer server, SSLContext context) {
-        var client = new HttpRegistry(
-                URI.create("https://127.0.0.1:" + server.getAddress().getPort()), context);
+        var client = new HttpRegistry(getUri(server), context);
         resources.add(client);
         return client;
     }
