@@ -31,6 +31,9 @@ final class LiquidationMonitor implements SessionListener {
     /** Below this share of the maintenance margin an offline account is in breach, whatever the model's error. */
     private static final double CERTAIN_BREACH_RATIO = 0.98;
 
+    /** Funding is not in the stream of fills, so a fill that arrives this close to it may precede or follow it. */
+    private static final double FUNDING_RACE_SECONDS = 0.5;
+
     private final RunContext context;
     private final RunPlan plan;
     private final Int2ObjectHashMap<Account> accountsById = new Int2ObjectHashMap<>();
@@ -39,6 +42,8 @@ final class LiquidationMonitor implements SessionListener {
     private final FillEventDecoder fill = new FillEventDecoder();
     private double lastUpdateSeconds;
     private double longestLiquidationSeconds;
+    private double fundingSeconds = Double.NaN;
+    private double fundingRate;
 
     private record Position(int marketIndex, long lots, long cost) {}
 
@@ -48,11 +53,21 @@ final class LiquidationMonitor implements SessionListener {
         double cash;
         double equity;
         double maintenanceMargin;
+        double grossNotional;
+        double lastFillSeconds = Double.NaN;
+
+        /** The funding that {@link #cash} may lack, or may hold twice. */
+        double cashError;
+
         /** The time of the update from which the present liquidation is timed, or NaN. */
         double breachSeconds = Double.NaN;
 
         boolean wasLiquidated;
         boolean wasBankrupt;
+
+        boolean isCertainlyInBreach() {
+            return maintenanceMargin > 0 && equity + cashError < CERTAIN_BREACH_RATIO * maintenanceMargin;
+        }
 
         boolean isBelow(double maintenanceRatio) {
             return maintenanceMargin > 0 && equity < maintenanceRatio * maintenanceMargin;
@@ -92,7 +107,7 @@ final class LiquidationMonitor implements SessionListener {
             updateMargin(account);
             breachCount += account.isBelow(1) && !wasInBreach ? 1 : 0;
             account.wasBankrupt |= account.isBelow(0);
-            if (!account.isBelow(CERTAIN_BREACH_RATIO)) {
+            if (!account.isCertainlyInBreach()) {
                 if (account.isOffline) {
                     extendLiquidation(account);
                 }
@@ -107,7 +122,10 @@ final class LiquidationMonitor implements SessionListener {
     }
 
     void applyFunding(double rateBps) {
+        fundingSeconds = context.clock().getRunSeconds();
+        fundingRate = Math.abs(rateBps) / 1e4;
         for (Account account : accountsById.values()) {
+            account.cashError += computeFundingError(account);
             account.positions.forEach(
                     position -> account.cash -= position.lots * lotValues[position.marketIndex] * rateBps / 1e4);
         }
@@ -145,7 +163,9 @@ final class LiquidationMonitor implements SessionListener {
         setPosition(account, plan.findMarketIndex(fill.marketId()), fill.positionLots(), fill.positionCost());
         account.cash = (double) fill.cash();
         updateMargin(account);
-        if (!account.isBelow(CERTAIN_BREACH_RATIO)) {
+        account.lastFillSeconds = context.clock().getRunSeconds();
+        account.cashError = computeFundingError(account);
+        if (!account.isCertainlyInBreach()) {
             account.breachSeconds = Double.NaN;
         }
     }
@@ -153,6 +173,12 @@ final class LiquidationMonitor implements SessionListener {
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         context.observations().addSkippedFeature("exact liquidation figures: the stream of fills had a gap");
+    }
+
+    private double computeFundingError(Account account) {
+        return Math.abs(account.lastFillSeconds - fundingSeconds) < FUNDING_RACE_SECONDS
+                ? account.grossNotional * fundingRate
+                : 0;
     }
 
     private void extendLiquidation(Account account) {
@@ -185,9 +211,11 @@ final class LiquidationMonitor implements SessionListener {
     private void updateMargin(Account account) {
         account.equity = account.cash;
         account.maintenanceMargin = 0;
+        account.grossNotional = 0;
         for (Position position : account.positions) {
             double value = position.lots * lotValues[position.marketIndex];
             account.equity += value - (double) position.cost;
+            account.grossNotional += Math.abs(value);
             account.maintenanceMargin += Math.abs(value) * maintenanceRates[position.marketIndex];
         }
     }
