@@ -49,4 +49,5 @@ Varints make an order about 25 bytes instead of 128, so a snapshot is 430 MB.
 
 12-13 s for 16 million orders on the overloaded machine, against a goal of a few seconds. A profile of a smaller restore
 was flat: decoding 25%, page faults 20%, linking 18%, books 15%. First touch of memory ran at 0.3-0.6 GB/s here, and the
-restore is single-threaded. Faulting pages in from other threads is the next thing to try.
+restore is single-threaded. Faulting pages in from other threads is the next thing to try. That, and a restore on several threads, are in
+engine-speed.md.

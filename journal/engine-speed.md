@@ -145,3 +145,88 @@ digests; the process ended there without a message, short of the billion.
 
 Repeated on d3f5c15, after this round: equal at all 20 comparisons through 1,000,000,099 fills (state digest 49a9236a...),
 in 17 minutes.
+
+## Third round: what is left is memory
+
+The input was a cluster's log of the reference workload: 6.8 to 8.8 million messages in entries of 25 on average, on 16
+million orders. Several builds replayed it in turn in one process, 100,000 messages at a time, with ZGC and equal outputs.
+The same build took 350 to 900 ns a message depending on what the neighbouring cores did, so each figure is the median ratio
+to another build in the same process. Two copies of one build differed by up to 3.5%.
+
+**Roofline.** A C loop gives each command 8 random lines of 2 GiB and 71 ns of other work. Five runs, in ns a command:
+
+| Method | Time |
+| --- | --- |
+| No prefetch | 1,751-1,854 |
+| Stores for 128 commands at a time, as the engine does | 229-376 |
+| `prefetchw` for 128 commands at a time | 217-320 |
+| `prefetchw` 16 commands ahead, interleaved with the work | 325-439 |
+| A helper thread loads the lines first, then the stores | 192-303, without the time spent waiting for the helper |
+
+A line costs 12 ns in a range of up to 512 MiB and 15 to 37 ns in 2 GiB. 8,192 lines cost 7 ns each when packed and 34 ns
+on a page each, so the host seems to map the guest with 4 KiB pages, and page walks limit how many misses overlap. A message
+touches about 9 cold lines, which is about 200 ns, and executes in about 220 ns once they are loaded. **The target of 250 ns is
+not met**, and no method above would hide the first part behind the second.
+
+| Change | Ratio | Kept |
+| --- | --- | --- |
+| Results in blocks of 21 for each session; lines requested in tight loops; the page cache off the heap (measured together) | 0.91 | Yes |
+| Prefetch the records that new orders will get | 1.02 | Yes; within noise |
+| Indirect calls between the prefetch stages and the commands. C2 had hit `NodeCountInliningCutoff` and was calling field accessors | 0.97 | Yes |
+| A window of 32, 64 or 512 commands instead of 128 | 1.07, 1.06, 1.05 | No |
+| Links in a dense array beside the orders, and only one line of most orders; prefetched with loads | 1.04 | No |
+| The same, padded so that stores can prefetch it (commit 1b9638d) | 1.03 | No; it also takes 13% more memory |
+| Never reuse an old order's slot, so that young orders share pages | 0.92 | No. It is the upper bound for an allocator; I estimate half of it for one with bounded memory |
+| No page cursors (`ListSeekIndex`) | 0.95 | No; a bound only |
+| Every output overwrites the previous one | 1.00 | Output bytes cost the matching thread nothing |
+
+Wrong guesses:
+
+- I expected a third from the first row and a tenth from the dense links. The neighbours of a young order are young too, and
+  often still in L2, while its own links became one more line.
+- I expected small entries to be much dearer than a backlog. On this log `prefetchBatches` gains 3 to 5%: an entry of one
+  message takes 1.25 µs, one of 11 takes 500 ns a message, and from 22 on it is flat at 400.
+- A sampling profiler at 10 kHz adds a quarter to the time, and puts it on the first use of prefetched lines.
+
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` gave 404, 625, 685 and 435 ns against 346, 471, 374 and 532, in pairs
+of processes on different cores, which is noisier than the method above.
+
+Not built: an exact margin cache. Exact checks are 5% of the profile, and a cache would serve only accounts that send several
+orders between two oracle ticks.
+
+### Parallel execution
+
+Two commands depend on each other if their events share a market or an account. That leaves out the order id counter, the fee
+account and rejected commands, so it is optimistic. On the same log the longest chain allows a speed-up of **1.9 in windows of
+32 commands, 2.1 in 128 and 2.1 in 1,024**, with any number of cores and free synchronization: one market has a fifth of the
+flow, and makers tie the markets together. With the markets split over two threads, 44% of the commands find their account
+last used by the other thread, and each such line is one more miss. That would consume most of the gain, on a machine that has
+no spare cores. Decision: one thread, and no helper thread.
+
+### Pending work
+
+A replay of the crash workload's log took 0.55 s of engine time for the cascade, and 4,400 batches.
+
+| Part | Before | Change | After |
+| --- | --- | --- | --- |
+| Ranking for deleveraging | 175 ms | A binomial heap instead of an AVL tree | About 75 ms, in a run in which everything else was 1.45 times slower |
+| Liquidation | 175 ms | Prefetch the makers of bankrupt accounts | About a quarter less, relative to the other work |
+| Ordinary scans | | Prefetch the makers of every breached account | Slower, because most need one fill. Dropped |
+| A slice of triggers | 400 µs, at most 1.4 ms | A budget of 512 instead of 2,048 | Not measured alone |
+| Slices for a scan that finds nothing | 500 | A budget of 2,048 instead of 1,024, with dearer liquidation steps | 250, by the rules |
+
+In a cluster the crash second had a p99 of 69, 102, 49, 32 and 35 ms in five runs with different builds and thread counts. The
+threads without a CPU of their own were saturated then: the operators' feed threads, each gateway's subscriber to all fills, and
+the compilers of every process. With 5 such CPUs the benchmark's own stream of fills had gaps; with 9 it had none. Headroom for
+tables that are still empty (1/400 of the state each) did not change that second's p99.
+
+`liquidation_s` was 1.029 and 1.026 s in two runs of different speed. The workload's funding event coincides with an oracle
+tick, and the monitor's model can then lose that payment and call an account breached until the next tick. A replay found no
+account under maintenance margin whenever the scan was idle and not requested. The monitor now counts the payment as its error.
+
+### Restore on several threads
+
+The threads that took page faults now also decode chunks and build the books of ranges of markets. My first version opened the
+price levels while linking, in order of id; that made one thread miss on every level, and gained only 6.5 → 5.2 s. Levels are now
+opened by the threads that build the books, under one lock. On memory that the host must fault in first, a restore took 20 s or
+more with either version.

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -31,6 +31,7 @@ final class MarginCalculator {
 
     private final Accounts accounts;
     private final Markets markets;
+    private final PrefetchQueue queue = new PrefetchQueue();
     private final long[] exposedPositions = new long[EngineLimits.MAX_MARKET_ID + 1];
 
     MarginCalculator(ExchangeState state) {
@@ -49,13 +50,11 @@ final class MarginCalculator {
     /** Starts loading what {@link #evaluateAccount} and {@link #computeInitialMargin} read. */
     void prefetchPositions(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
-        for (int marketId = 1, maxMarketId = markets.getMaxMarketId(); marketId <= maxMarketId; marketId++) {
-            Prefetcher.touchRecord(accounts.getPosition(accountId, marketId));
-        }
         for (int marketId = 0;
                 (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
-            Prefetcher.touchField(accounts.getPosition(accountId, marketId), PositionRecord.RANKING_NUMBER);
+            queue.addField(accounts.getPosition(accountId, marketId), PositionRecord.RANKING_NUMBER);
         }
+        accounts.prefetchPositions(queue, accountId, markets.getListedMarkets());
     }
 
     /** Computes the exact values in O(nonzero positions), and renews the account's bounds of them. */
