@@ -44,4 +44,5 @@ a busy machine. An abort costs a whole epoch.
 | A fixed limit of 250 ms | The audit used it. A stall of green at the boundary then becomes the clients' gap |
 | Trade on, and seal when the lag falls under a limit that rises from 10 to 250 ms in 2 s | Chosen. A fast network seals at once, a slow one after a few hundred ms, and a stall of green costs no gap |
 
-Only the leader knows of a postponement. If it fails meanwhile, the epoch lasts until the next scheduled end.
+At first only the leader knew of a postponement, so its failure delayed the handoff by an epoch. A model's review objected,
+and a new leader now derives it from the time of the last epoch end.

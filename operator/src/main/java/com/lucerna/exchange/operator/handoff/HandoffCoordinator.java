@@ -120,7 +120,16 @@ public final class HandoffCoordinator implements EpochEnder {
     @Override
     public boolean isEpochEndRequested() {
         long epoch = appender.getProjectedState().getEpoch();
-        return epoch == requestedEpoch || epoch == postponedEpoch;
+        return epoch == requestedEpoch || epoch == postponedEpoch || wasPostponedByEarlierLeader();
+    }
+
+    private boolean wasPostponedByEarlierLeader() {
+        ClusterState state = appender.getProjectedState();
+        long startMs = replica.getLastEpochEndTimeMs();
+        return isLastEpoch()
+                && state.getEpoch() == replica.getCommittedState().getEpoch()
+                && startMs > 0
+                && state.getTimeMs() >= replica.getOutlook().getNextEpochEndMs(startMs);
     }
 
     /**

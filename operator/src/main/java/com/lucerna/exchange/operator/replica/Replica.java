@@ -117,6 +117,7 @@ public final class Replica {
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = committedState.getPosition();
         epochStartPosition = basePosition;
+        lastEpochEndTimeMs = committedState.getTimeMs();
         epochEntryBytes = 0;
         isAlignedWithLog = restored.address().generation() == generation;
         submittedIndex = isAlignedWithLog ? restored.address().index() : 0;

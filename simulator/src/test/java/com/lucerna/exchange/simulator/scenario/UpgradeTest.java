@@ -8,6 +8,7 @@ import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.scenario.Upgrade.Step;
 import com.lucerna.exchange.simulator.scenario.Upgrades.HandoffFault;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,27 @@ class UpgradeTest {
             assertThat(upgrade.waitForOutcome()).isTrue();
             upgrade.finish(true);
             simulation.checkGap(Promise.P9, "a stalled green", 50);
+        });
+    }
+
+    @Test
+    void newBlueLeaderEndsAPostponedEpoch() {
+        assertPasses(3, 2_000, simulation -> {
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            upgrade.announce();
+            upgrade.runToStep(Step.BEFORE_BOUNDARY);
+            long epoch = upgrade.getBlueEpoch();
+            List<Runnable> repairs = new ArrayList<>(upgrade.green.getOperators().stream()
+                    .map(OperatorServer::pause)
+                    .toList());
+            simulation.runForMs(300);
+            repairs.add(Scripts.getLeader(simulation).kill());
+            simulation.runForMs(100);
+            repairs.forEach(Runnable::run);
+            simulation.runForMs(1_000);
+            assertThat(upgrade.getBlueEpoch()).isGreaterThan(epoch);
+            upgrade.finish(upgrade.waitForOutcome());
         });
     }
 
