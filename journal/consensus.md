@@ -75,3 +75,25 @@ voter for one round trip, so its followers answered the recovery probe, and the 
 twice. A node now also declines for 4 T after its last contact with a majority, less the nodes whose links closed or
 that asked themselves. In the other two, a rebooted operator was elected 330 to 510 ms before the gateways noticed their
 dead connections, because they sent only one hello a second. They now probe a silent link every 75 ms.
+
+## Rejoining late in an epoch
+
+A wiped operator had to receive and replay the log since the last snapshot: up to 120 million messages. The leader now ends
+the epoch early for it. A trigger on the follower, from its measured replay rate, was rejected on paper: it needs a loaded
+state first, which adds about 12 s.
+
+One run at 5d316c6: `reference.toml` with ten-minute epochs, a follower wiped after 100 s (about 19 million messages and no
+snapshot yet), 70 s of steal in the run.
+
+| Seconds after the operator's start of recovery | Event |
+| --- | --- |
+| 0.3 | The leader ends the epoch |
+| 5.6 | The operator votes: no log had been pruned, so it needed no snapshot for that |
+| 9.0 | The checkpoint of 439 MB is certified |
+| 21.8 | The operator has loaded it |
+
+`rejoin_s`, until it was less than 1 s behind, was 30.5, and the longest gap 27 ms. Behind a pruned log it can vote only
+after the load. That case and the full ten minutes were not measured, nor was a run with the later parallel restore.
+
+A run on several machines then showed an early end during a running save, which got no checkpoint. It now waits for that
+save, and saves run at 100 MiB/s while a peer is far behind.

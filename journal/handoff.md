@@ -46,3 +46,16 @@ a busy machine. An abort costs a whole epoch.
 
 At first only the leader knew of a postponement, so its failure delayed the handoff by an epoch. A model's review objected,
 and a new leader now derives it from the time of the last epoch end.
+
+## The fault matrix on real processes
+
+The audit follows the servers' logs for `Committed SEAL` and `Committed COMMIT`, and slows syncs to widen each step. A
+hook in the servers would be exact, but would be a fault switch in production code.
+
+| Run, 8 exchanges at once | Announcement | Result |
+| --- | --- | --- |
+| 1 | `upgrade announce` | The command took so long under load that two faults came after the handoff. One killed the active cluster: a gap of 10 s, rightly |
+| 2 | The same, four epochs ahead, with a check that the fault is not late | The command took 8 to 18 s while all exchanges started JVMs; 13 of 15 stopped at that check |
+| 3, at 1791780 | The registry's API | [The documented figures](../docs/upgrades.md#faults-at-each-step); one exchange stopped at that check |
+
+The random audit still announces with the command.
