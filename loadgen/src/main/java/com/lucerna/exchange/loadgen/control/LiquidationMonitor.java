@@ -108,10 +108,7 @@ final class LiquidationMonitor implements SessionListener {
             breachCount += account.isBelow(1) && !wasInBreach ? 1 : 0;
             account.wasBankrupt |= account.isBelow(0);
             if (!account.isCertainlyInBreach()) {
-                if (account.isOffline) {
-                    extendLiquidation(account);
-                }
-                account.breachSeconds = Double.NaN;
+                endBreach(account);
             } else if (account.isOffline && Double.isNaN(account.breachSeconds)) {
                 account.breachSeconds = lastUpdateSeconds;
             }
@@ -128,6 +125,10 @@ final class LiquidationMonitor implements SessionListener {
             account.cashError += computeFundingError(account);
             account.positions.forEach(
                     position -> account.cash -= position.lots * lotValues[position.marketIndex] * rateBps / 1e4);
+            updateMargin(account);
+            if (!account.isCertainlyInBreach()) {
+                endBreach(account);
+            }
         }
     }
 
@@ -173,6 +174,14 @@ final class LiquidationMonitor implements SessionListener {
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         context.observations().addSkippedFeature("exact liquidation figures: the stream of fills had a gap");
+    }
+
+    /** Ends a breach that a price or a funding payment cured, rather than a fill. */
+    private void endBreach(Account account) {
+        if (account.isOffline) {
+            extendLiquidation(account);
+        }
+        account.breachSeconds = Double.NaN;
     }
 
     private double computeFundingError(Account account) {
