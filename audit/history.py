@@ -79,6 +79,10 @@ class History:
         if self.violations[promise] <= _MAX_MESSAGES_PER_PROMISE:
             self.log_event(f"VIOLATION {promise}: {message}")
 
+    def check_guard(self, subject: str, actual: object, expected: object) -> None:
+        self.counters["guards"] += 1
+        self.check_equal("guard", subject, actual, expected)
+
     def check_equal(self, promise: str, subject: str, actual: object, expected: object) -> None:
         if actual != expected:
             self.report_violation(promise, f"{subject}: actual={actual!r} expected={expected!r}")

@@ -124,6 +124,9 @@ async def _audit_cluster(options: RunOptions, history: History) -> None:
     deployment = Deployment(
         options.release, options.work_directory, options.operator_count, options.election_timeout_ms
     )
+    # Seeds 3 and 4 of every four, so with 3 and with 5 operators. The matrix aims at scheduled epoch ends.
+    if (options.seed - 1) % 4 >= 2 and not options.handoff_cases:
+        deployment.enable_early_checkpoints()
     registry = Registry(deployment.registry.ports[0], deployment.tls)
     context = Context(deployment, registry, history, options.seed, options.checks_timing)
     try:
@@ -133,6 +136,8 @@ async def _audit_cluster(options: RunOptions, history: History) -> None:
             history.log_event(f"status of {server.name}: {await server.fetch_status()}")
     finally:
         await deployment.close()
+        history.counters["early_checkpoints"] = deployment.count_log_lines(b"Ending the epoch early")
+        history.counters["replays_skipped"] = deployment.count_log_lines(b" is far ahead")
 
 
 def audit_cluster(options: RunOptions) -> RunReport:

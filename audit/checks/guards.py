@@ -6,6 +6,7 @@ import ssl
 import struct
 from collections.abc import Awaitable, Callable
 
+from audit.checks.access import check_observer_key, check_registry_body_limits
 from audit.client import protocol
 from audit.client.connection import Connection
 from audit.client.protocol import CloseReason, Code, Feed, LoginStatus, Scope, SubscriptionStatus, Template
@@ -25,20 +26,6 @@ _RANDOM_FRAME_COUNT = 40
 _STALLED_READ_COUNT = 40_000
 
 
-def _check_guard(context: Context, subject: str, actual: object, expected: object) -> None:
-    context.history.counters["guards"] += 1
-    context.history.check_equal("guard", subject, actual, expected)
-
-
-async def _wait_for_close(connection: Connection) -> CloseReason | None:
-    """Returns the reason, or None if the connection ended without a Closing frame."""
-    with contextlib.suppress(ConnectionError, ssl.SSLError):
-        while (message := await connection.receive_message(timeout_s=3600))[1] != Template.CLOSING:
-            pass
-        return protocol.decode_closing(message)[0]
-    return None
-
-
 async def _send_login(connection: Connection, login: bytes) -> int:
     connection.send_message(login)
     return protocol.decode_login_reply(await connection.receive_reply(Template.LOGIN_REPLY)).status
@@ -49,9 +36,11 @@ async def _check_logins(context: Context) -> None:
     secret = derive_secret(GUARD_ACCOUNT)
     with contextlib.closing(await context.open_connection()) as connection:
         recorded = protocol.encode_login(GUARD_ACCOUNT, secret, 20, 1000, connection.challenge)
-        _check_guard(context, "a valid login", await _send_login(connection, recorded), LoginStatus.ACCEPTED)
+        context.history.check_guard("a valid login", await _send_login(connection, recorded), LoginStatus.ACCEPTED)
         async with context.open_session(GUARD_ACCOUNT, 20, gateway_index=1):
-            _check_guard(context, "an earlier connection", await _wait_for_close(connection), CloseReason.SUPERSEDED)
+            context.history.check_guard(
+                "an earlier connection", await connection.wait_for_close(), CloseReason.SUPERSEDED
+            )
     for subject, key_id, key_secret, expected in (
         ("another key's secret", ADMIN_KEY, secret, LoginStatus.BAD_PROOF),
         ("a key that was never issued", _UNISSUED_KEY, derive_secret(_UNISSUED_KEY), LoginStatus.UNKNOWN_KEY),
@@ -59,23 +48,25 @@ async def _check_logins(context: Context) -> None:
     ):
         with contextlib.closing(await context.open_connection()) as connection:
             login = protocol.encode_login(key_id, key_secret, 20, 1001, connection.challenge)
-            _check_guard(context, f"a login with {subject}", await _send_login(connection, login), expected)
+            context.history.check_guard(f"a login with {subject}", await _send_login(connection, login), expected)
     for subject, login, expected in (
         ("a replayed login", recorded, LoginStatus.BAD_PROOF),
         ("a login of version 9", recorded[:3] + b"\x09" + recorded[4:], LoginStatus.UNSUPPORTED_VERSION),
     ):
         with contextlib.closing(await context.open_connection()) as connection:
-            _check_guard(context, subject, await _send_login(connection, login), expected)
+            context.history.check_guard(subject, await _send_login(connection, login), expected)
 
 
 async def _check_revocation(context: Context) -> None:
     async with context.open_session(_REVOKED_KEY, 0, gateway_index=1) as connection:
         revocation = sign_commands(context, [protocol.encode_revoke_key(_REVOKED_KEY)])
         await execute_setup_command(context, ADMIN_KEY, revocation)
-        _check_guard(context, "a session of a revoked key", await _wait_for_close(connection), CloseReason.KEY_REVOKED)
+        context.history.check_guard(
+            "a session of a revoked key", await connection.wait_for_close(), CloseReason.KEY_REVOKED
+        )
     with contextlib.closing(await context.open_connection()) as connection:
         reply = await connection.log_in(_REVOKED_KEY, context.deployment.derive_api_secret(_REVOKED_KEY), 0)
-        _check_guard(context, "a login with a revoked key", reply.status, LoginStatus.UNKNOWN_KEY)
+        context.history.check_guard("a login with a revoked key", reply.status, LoginStatus.UNKNOWN_KEY)
 
 
 async def _check_commands(context: Context) -> None:
@@ -96,10 +87,10 @@ async def _check_commands(context: Context) -> None:
         ("an order with an undefined side", GUARD_ACCOUNT, protocol.encode_place(1, 7, 0, 1, 1), Code.MALFORMED),
     ):
         async with context.open_session(key_id, 0) as connection:
-            _check_guard(context, subject, (await connection.execute_command(command)).code, expected)
+            context.history.check_guard(subject, (await connection.execute_command(command)).code, expected)
     async with context.open_session(GUARD_ACCOUNT, 0) as connection:
         result = await connection.execute_command(_ORDER, expires_at_ms=1)
-        _check_guard(context, "an expired order", result.code, Code.EXPIRED)
+        context.history.check_guard("an expired order", result.code, Code.EXPIRED)
 
 
 async def _check_private_data(context: Context) -> None:
@@ -109,16 +100,17 @@ async def _check_private_data(context: Context) -> None:
         order_id = struct.unpack_from("<q", protocol.decode_group(book)[0][-1])[0]
         for command in (protocol.encode_cancel(order_id), protocol.encode_amend(order_id, 0, 1)):
             result = await connection.execute_command(command)
-            _check_guard(context, "a change of another account's order", result[2:], (Code.ORDER_NOT_OPEN, *[0] * 5))
+            context.history.check_guard(
+                "a change of another account's order", result[2:], (Code.ORDER_NOT_OPEN, *[0] * 5)
+            )
         reply = (await connection.read_query(protocol.encode_order_query(order_id)))[1]
-        _check_guard(context, "a read of another account's order", protocol.decode_group(reply)[0], [])
+        context.history.check_guard("a read of another account's order", protocol.decode_group(reply)[0], [])
     async with context.open_session(_TRADE_KEY, 0) as connection:
         reply = (await connection.read_query(protocol.ACCOUNT_QUERY))[1]
-        _check_guard(context, "an account read without the read scope", reply[1], Template.QUERY_ERROR)
+        context.history.check_guard("an account read without the read scope", reply[1], Template.QUERY_ERROR)
         for feed in (Feed.ACCOUNT, Feed.FILLS):
-            connection.send_message(protocol.encode_subscribe(feed, 0, 0))
-            status = protocol.decode_subscription_reply(await connection.receive_reply(Template.SUBSCRIPTION_REPLY))[1]
-            _check_guard(context, f"feed={feed.name} without its scope", status, SubscriptionStatus.REJECTED)
+            status = await connection.subscribe_to_feed(feed)
+            context.history.check_guard(f"feed={feed.name} without its scope", status, SubscriptionStatus.REJECTED)
 
 
 async def _check_malformed_frames(context: Context) -> None:
@@ -137,26 +129,28 @@ async def _check_malformed_frames(context: Context) -> None:
     }.items():
         async with context.open_session(GUARD_ACCOUNT, 21) as connection:
             connection.send_message(message)
-            _check_guard(context, subject, await _wait_for_close(connection), CloseReason.PROTOCOL_ERROR)
+            context.history.check_guard(subject, await connection.wait_for_close(), CloseReason.PROTOCOL_ERROR)
     with contextlib.closing(await context.open_connection()) as connection:
         connection.send_message(valid)
-        _check_guard(context, "an order before a login", await _wait_for_close(connection), CloseReason.PROTOCOL_ERROR)
+        context.history.check_guard(
+            "an order before a login", await connection.wait_for_close(), CloseReason.PROTOCOL_ERROR
+        )
     generator = context.create_generator("frames")
     frames = [struct.pack("<I", length) for length in (0, 32_769, 2**31, 2**32 - 1)]
     frames += [encode_frame(valid[:4] + generator.randbytes(count)) for count in range(_RANDOM_FRAME_COUNT)]
     for frame in frames:
         async with context.open_session(GUARD_ACCOUNT, 21) as connection:
             connection.send_bytes(frame)
-            reason = await _wait_for_close(connection) or CloseReason.PROTOCOL_ERROR
-            _check_guard(context, f"frame={frame.hex()}", reason, CloseReason.PROTOCOL_ERROR)
+            reason = await connection.wait_for_close() or CloseReason.PROTOCOL_ERROR
+            context.history.check_guard(f"frame={frame.hex()}", reason, CloseReason.PROTOCOL_ERROR)
 
 
 async def _check_silent_connections(context: Context) -> None:
     async with context.open_session(GUARD_ACCOUNT, 22) as partial:
         partial.send_bytes(protocol.encode_frame(protocol.HEARTBEAT)[:6])
         with contextlib.closing(await context.open_connection()) as anonymous:
-            _check_guard(context, "no login", await _wait_for_close(anonymous), CloseReason.IDLE_TIMEOUT)
-        _check_guard(context, "half a frame", await _wait_for_close(partial), CloseReason.IDLE_TIMEOUT)
+            context.history.check_guard("no login", await anonymous.wait_for_close(), CloseReason.IDLE_TIMEOUT)
+        context.history.check_guard("half a frame", await partial.wait_for_close(), CloseReason.IDLE_TIMEOUT)
 
 
 async def _check_stalled_reader(context: Context) -> None:
@@ -170,8 +164,8 @@ async def _check_stalled_reader(context: Context) -> None:
             if read_id % 100 == 0:
                 await asyncio.sleep(0.04)
         await context.wait_for_acknowledgment("beside a stalled reader")
-        reason = await _wait_for_close(connection) or CloseReason.SLOW_READER
-        _check_guard(context, "a stalled reader", reason, CloseReason.SLOW_READER)
+        reason = await connection.wait_for_close() or CloseReason.SLOW_READER
+        context.history.check_guard("a stalled reader", reason, CloseReason.SLOW_READER)
 
 
 async def _is_rejected(port: int, tls: ssl.SSLContext | None) -> bool:
@@ -204,13 +198,15 @@ async def _check_internal_ports(context: Context) -> None:
         "snapshot": ("gateway-0", "registry", "administrator"),
     }
     for (kind, owners), port in zip(forbidden_owners.items(), operator.ports, strict=True):
-        _check_guard(context, f"plain text at the {kind} port is rejected", await _is_rejected(port, None), True)
+        context.history.check_guard(f"plain text at the {kind} port is rejected", await _is_rejected(port, None), True)
         for owner in (None, *owners):
             is_rejected = await _is_rejected(port, deployment.create_tls_context(owner))
-            _check_guard(context, f"certificate={owner} at the {kind} port is rejected", is_rejected, True)
+            context.history.check_guard(f"certificate={owner} at the {kind} port is rejected", is_rejected, True)
     old_tls = deployment.create_tls_context()
     old_tls.maximum_version = ssl.TLSVersion.TLSv1_2
-    _check_guard(context, "TLS 1.2 is rejected", await _is_rejected(deployment.gateways[0].ports[0], old_tls), True)
+    context.history.check_guard(
+        "TLS 1.2 is rejected", await _is_rejected(deployment.gateways[0].ports[0], old_tls), True
+    )
 
 
 async def _check_keys(context: Context) -> None:
@@ -228,5 +224,12 @@ async def _run_check(context: Context, check: Callable[[Context], Awaitable[None
 
 async def check_guards(context: Context) -> None:
     async with asyncio.TaskGroup() as group:
-        for check in (_check_keys, _check_silent_connections, _check_stalled_reader, _check_internal_ports):
+        for check in (
+            _check_keys,
+            _check_silent_connections,
+            _check_stalled_reader,
+            _check_internal_ports,
+            check_observer_key,
+            check_registry_body_limits,
+        ):
             group.create_task(_run_check(context, check))

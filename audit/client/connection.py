@@ -1,13 +1,14 @@
 """One TLS connection to a gateway."""
 
 import asyncio
+import contextlib
 import ssl
 import struct
 import time
 from collections import deque
 
 from audit.client import protocol
-from audit.client.protocol import LoginReply, LoginStatus, Result, Template
+from audit.client.protocol import CloseReason, Feed, LoginReply, LoginStatus, Result, Template
 
 # Above the gateway's heartbeat interval of 5 s.
 SILENCE_TIMEOUT_S = 7.0
@@ -99,6 +100,19 @@ class Connection:
             if message[1] == Template.READ_REPLY:
                 return protocol.decode_read_reply(message)
             await asyncio.sleep(0.1)
+
+    async def subscribe_to_feed(self, feed: Feed) -> int:
+        """Subscribes to the live events of a feed that has no market, and returns the status."""
+        self.send_message(protocol.encode_subscribe(feed, 0, 0))
+        return protocol.decode_subscription_reply(await self.receive_reply(Template.SUBSCRIPTION_REPLY))[1]
+
+    async def wait_for_close(self) -> CloseReason | None:
+        """Returns the reason, or None if the connection ended without a Closing frame."""
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            while (message := await self.receive_message(timeout_s=3600))[1] != Template.CLOSING:
+                pass
+            return protocol.decode_closing(message)[0]
+        return None
 
     def close(self) -> None:
         self._writer.transport.abort()

@@ -34,6 +34,8 @@ cache_bytes = 8_388_608
 [operator]
 feed_history_bytes = 33_554_432
 """
+# The default replay limit exceeds a whole epoch of the audit's load, so it would never end an epoch early.
+_EARLY_CHECKPOINT_SETTING = "catch_up_replay_bytes = 16_384\n"
 # A run starts hundreds of JVMs, so these favor start-up. LUCERNA_SERVER_OPTIONS can override them.
 _JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -Xmx2g -Dlucerna.warmup=false"
 
@@ -86,6 +88,14 @@ class Deployment:
             )
             for index, gateway in enumerate(config["gateways"])
         ]
+
+    def enable_early_checkpoints(self) -> None:
+        """Takes effect in the operators that start from now on."""
+        (self.directory / "settings.toml").write_text(_SETTINGS + _EARLY_CHECKPOINT_SETTING)
+
+    def count_log_lines(self, text: bytes) -> int:
+        """Returns how often text occurs in the logs of all servers that have run."""
+        return sum(path.read_bytes().count(text) for path in (self._work_directory / "logs").iterdir())
 
     @property
     def operators(self) -> list[Server]:
