@@ -1,6 +1,6 @@
 # Latency of the order path
 
-**Problem.** The target is a p99 of 0.75 ms at 200,000 messages/s, and the requirement 2 ms. Neither was reached.
+**Problem.** The target is a p99 of 0.75 ms at 200,000 messages/s, and the requirement 2 ms. The first round reached neither.
 
 All figures are single runs on an otherwise idle 32-core virtual machine whose host has other tenants. The time that its
 processors waited for the host varied from 0.4 to 240 s a run, which is more than most of the differences below. "Small" is
@@ -57,10 +57,58 @@ liquidations take 1.5 s against a bound of 1 s. One run with a budget of 2,048 g
 suite was running beside it, which decides nothing. The effect of the smaller scan slices on the reference load is not
 established: the only run had 184 s of steal time and a p99 of 8.6 ms.
 
-## Not tried
-- A snapshot pace of 25 MiB/s with 64 KiB requests.
-- The order port on its own thread. The leader's cycle is 170 µs at 600,000/s and a request waits for about 2.7 cycles;
-  the estimate is a gain of 0.2 ms in bursts.
-- Warming the leader's paths on followers. The second of a handoff has a p99 of 41 ms although the pause is 7 ms; code
-  that a standby never ran is the suspect.
-- io_uring, and other collectors than ZGC.
+## Second round: traces instead of histograms
+
+A temporary build wrote every histogram sample with its time to shared memory, in all processes. That split each stage by
+the phase of the workload's bursts, and lined stalls up across processes. [CPU placement](cpu-placement.md) gave the
+largest gain. The rest, on 28 or 29 CPUs and 2 to 5 million orders, one run each unless stated:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The leader's links to the gateways on their own thread | Leader's cycle 58 µs; gateway request to result 705 µs | 21 µs; 630 µs |
+| Prefetch for an entry while it is being synced | 15-18 µs for an entry of 15 messages | 6-11 µs for one of 13. The host was quieter too |
+| Reno instead of BBR, switched on live sockets in one run | p50 1.28 and 1.22 ms, p99 7.0 and 6.7 | 1.15, 6.1. Within noise; kept, because pacing has no use here |
+| Operators compile cold branches | Stalls of 12-28 ms at an epoch's end and at a snapshot's; maximum 73 ms | No stall of a server over 7 ms |
+| Snapshots at 24 MiB/s instead of 100, with placement; three alternating pairs on an idle machine | p99 inside / outside 12.9 / 3.5, 5.9 / 3.3, 8.0 / 2.6 ms | 2.7 / 2.7, 2.3 / 2.1, and 144 / 3.5 with the stall that cpu-placement.md describes |
+
+The time until two of three logs hold an entry, beside three snapshot writers in C; medians of five rounds, in µs:
+
+| Snapshot writes | p50 | p99 |
+| --- | --- | --- |
+| None | 292 | 974 |
+| 100 MB/s in 128 KiB, extending the file / overwriting | 399 / 349 | 1,184 / 925 |
+| 20 MB/s in 32 / 128 / 512 KiB | 317 / 301 / 304 | 823 / 1,044 / 1,313 |
+
+Compiling cold branches (`PerMethodTrapLimit=0`) cost the engine 17 to 83% in an offline replay. In a cluster at
+1,000,000/s, three alternating pairs gave 0.53-0.60 µs a message with the flags and 0.50-0.54 without, so they stay.
+
+### What is left at 200,000/s
+
+In µs, on a quiet host. Bursts hold 11.6% of the messages, so the overall p99 is about the p90 of a burst.
+
+| Stage | Between bursts, p50 / p90 | In a burst, p50 / p90 |
+| --- | --- | --- |
+| One sync | 152 / 237 | 156 / 246 |
+| Append to verified | 319 / 427 | 352 / 501 |
+| Gateway, request to result | 402 / 543 | 538 / 888 |
+| Client | 465 / 635 | 697 / 1,229 |
+
+In a burst the order port and the busier shards are 80 to 95% busy, nearly all in `send` and `recv`. A message waits for
+part of a duty cycle at each of eight visits to those threads and the client's.
+
+Executing an entry before it is committed would take the engine and one hop off the path, about 70 µs between bursts and
+150 in them. It was not built: an operator whose entry is then replaced would have to restore its state, for 7 s or more.
+
+### The highest rate
+
+At 1,000,000/s the engine is no longer the limit: append to verified had a p99 of 4 to 6 ms. The 16 threads of the
+gateways and of the load generator are. A burst is then 29,000 messages in 10 ms, in about 4,500 frames at 21 µs on each
+side, with 390,000 delivered events at 0.1 µs: about 20 ms of work for each thread, and a message queues at each side
+twice. The p99 was 30 to 570 ms in five runs, and a sixth had requests that the SDK's window could not take. The machine
+has no CPUs left for more threads.
+
+| Tried | Result |
+| --- | --- |
+| A saturated shard defers live events for up to 20 ms (commit 7cd2a78), with up to four reads of a busy client link in a cycle. Three alternating pairs at 700,000/s | p99 16.5, 17.8, 27.5 ms against 12.9, 20.6 and one run with 970 s of steal. The feeds' p99 doubled. The deferral was removed |
+| Sessions that leave a slow gateway, first version, at 800,000/s | p99 of a second 100-1,500 ms against 17-27: under overload every move made more. Moves now need repeated evidence and another host |
+| Unix sockets for links on one machine | A send takes 1.5-3.8 µs instead of 6-11. Not built: it would speed up the benchmark and no real deployment |

@@ -22,7 +22,7 @@ final class ServerOptions {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx1g"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
-            if (isSpinning && Runtime.getRuntime().availableProcessors() >= MIN_PRE_TOUCH_CPU_COUNT) {
+            if (isSpinning && CpuPlacement.PROCESSOR_COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
                 options.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
             }
         }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.transport;
 
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import io.netty.channel.unix.Socket;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +51,7 @@ final class TlsHandshake {
 
     private static Executor createExecutor(String threadPrefix) {
         return Executors.newFixedThreadPool(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+                Math.clamp(CpuPlacement.PROCESSOR_COUNT / 4, 1, 4),
                 Thread.ofPlatform().name(threadPrefix, 0).daemon().factory());
     }
 

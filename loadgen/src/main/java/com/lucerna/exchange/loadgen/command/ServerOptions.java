@@ -8,6 +8,7 @@ import com.lucerna.exchange.loadgen.run.Topology;
 import com.lucerna.exchange.loadgen.run.WorkDirectory;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.loadgen.workload.WorkloadSource;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ final class ServerOptions {
     }
 
     Topology chooseTopology(Workload workload) {
-        Topology defaults = Topology.chooseFor(workload, Runtime.getRuntime().availableProcessors());
+        Topology defaults = Topology.chooseFor(workload, CpuPlacement.PROCESSOR_COUNT);
         return new Topology(
                 checkCount("--gateways", Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount())),
                 checkCount("--shards", Objects.requireNonNullElse(shardCount, defaults.shardCount())),

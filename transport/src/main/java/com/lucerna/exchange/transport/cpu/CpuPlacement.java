@@ -28,6 +28,9 @@ public final class CpuPlacement {
     /** With this system property set to {@code false}, no thread of the process polls and no affinity changes. */
     public static final String ENABLED_PROPERTY = "lucerna.cpu.placement";
 
+    /** The processors of this process. The JDK's count follows the calling thread's affinity, which placement narrows. */
+    public static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
     static final int INTERVAL_MS = 250;
 
     private static final String MACHINE_NAMESPACE = "lucerna-cpu";
@@ -63,25 +66,29 @@ public final class CpuPlacement {
      */
     public static void startForProcess() {
         if ("false".equals(System.getProperty(ENABLED_PROPERTY))
-                || Runtime.getRuntime().availableProcessors() < 2 * CpuChooser.MIN_UNCLAIMED_COUNT
+                || PROCESSOR_COUNT < 2 * CpuChooser.MIN_UNCLAIMED_COUNT
                 || !System.getProperty("os.name").equals("Linux")) {
             return;
         }
         ThreadFactory threads =
                 Thread.ofPlatform().name("cpu-placement").daemon().factory();
-        processPlacement = CompletableFuture.supplyAsync(
-                () -> {
-                    BitSet allowedCpus = SchedulerCalls.getAffinity(0);
-                    if (allowedCpus.cardinality() > Runtime.getRuntime().availableProcessors()) {
-                        // A container has a CPU quota, which polling would use up.
-                        return Optional.empty();
-                    }
-                    var placement =
-                            new CpuPlacement(MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, CpuTimes::readWaitNs);
-                    threads.newThread(placement::placeThreadsForever).start();
-                    return Optional.of(placement);
-                },
-                task -> threads.newThread(task).start());
+        processPlacement = CompletableFuture.<Optional<CpuPlacement>>supplyAsync(
+                        () -> {
+                            BitSet allowedCpus = SchedulerCalls.getAffinity(0);
+                            if (allowedCpus.cardinality() > PROCESSOR_COUNT) {
+                                // A container has a CPU quota, which polling would use up.
+                                return Optional.empty();
+                            }
+                            var placement = new CpuPlacement(
+                                    MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, CpuTimes::readWaitNs);
+                            threads.newThread(placement::placeThreadsForever).start();
+                            return Optional.of(placement);
+                        },
+                        task -> threads.newThread(task).start())
+                .exceptionally(error -> {
+                    LoggerFactory.getLogger(CpuPlacement.class).warn("No thread gets a CPU of its own", error);
+                    return Optional.empty();
+                });
     }
 
     /** Registers a request of the calling thread, until that ends. Without a started placement it is never granted. */
