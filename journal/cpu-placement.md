@@ -78,3 +78,15 @@ What went wrong on the way:
 - **Kernel threads settle on claimed CPUs,** because they are the only tasks that the balancer may move there. A thread
   that waits over 1.5 ms in 250 ms now exchanges its CPU.
 - **An idle-priority halt preventer** could delay a safepoint without bound. It has normal priority and yields.
+- **A new cluster on the same machine starved.** A shortened upgrade workload on 29 CPUs, one run each:
+
+  | Placement | Catch-up | Gap at the handoff |
+  | --- | --- | --- |
+  | Off, with 1.3 CPUs of steal | 22 s | 33 ms |
+  | Claims are given back while the unclaimed CPUs are saturated | 78 s; the handoff was aborted | |
+  | No thread polls during the catch-up; the standby never polls | 25 s | 291 ms |
+
+  So no thread polls from the new cluster's start until 10 s after the handoff. On one machine that gives up the gain of
+  placement for the length of an upgrade; on separate hosts the old cluster keeps it.
+- **`availableProcessors()` follows the calling thread's affinity,** so a run that started beside another sized itself for
+  five CPUs. The count is now read once, before any mask changes.

@@ -20,6 +20,7 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.TlsCredentials;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -56,6 +57,8 @@ final class OperatorServer {
                 cluster.sourceGeneration() == 0 ? null : deployment.loadCluster(cluster.sourceGeneration()),
                 operatorId,
                 deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT));
+        var cpuDemand = new CpuDemandTracker(spec.sourceCluster() != null, SystemNanoClock.INSTANCE);
+        CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(OperatorRole.RECOVERING));
         WarmUp.prepareRarePaths();
         String name = Deployment.getOperatorName(generation, operatorId);
         LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
@@ -93,6 +96,8 @@ final class OperatorServer {
                         new SplittableRandom(new SecureRandom().nextLong()),
                         engineDecorator,
                         metrics));
+        CpuPlacement.setDemandSupplier(
+                () -> cpuDemand.updateDemand(node.getReport().role()));
     }
 
     private AgentLoop getLoop(AgentRole role) {

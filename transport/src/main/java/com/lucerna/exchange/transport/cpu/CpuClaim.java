@@ -40,7 +40,7 @@ record CpuClaim(int cpu, Socket socket) {
 
     static Table readTable(String namespace) throws IOException {
         var table = new Table(new BitSet(), new BitSet());
-        Matcher name = Pattern.compile("@" + Pattern.quote(namespace) + "-([0-9]{1,3})(-[0-9]+)?")
+        Matcher name = Pattern.compile("@" + Pattern.quote(namespace) + "-([0-9]{1,4})(-[0-9]+)?")
                 .matcher(Files.readString(SOCKET_TABLE, ISO_8859_1));
         while (name.find()) {
             int cpu = Integer.parseInt(name.group(1));

@@ -68,6 +68,14 @@ final class CpuGrant {
         }
     }
 
+    /** Gives a polling thread's CPU back, and asks for none in this interval. */
+    void stopPolling() throws IOException {
+        if (request.directory == null) {
+            releaseCpu();
+            busyIntervalCount = 0;
+        }
+    }
+
     boolean hasCpu() {
         return claim != null;
     }

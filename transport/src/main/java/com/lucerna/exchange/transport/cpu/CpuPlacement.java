@@ -34,6 +34,9 @@ public final class CpuPlacement {
     static final int INTERVAL_MS = 250;
 
     private static final String MACHINE_NAMESPACE = "lucerna-cpu";
+    /** A claim of this number, which no machine's CPU has, stands for {@link CpuDemand#THROUGHPUT}. */
+    private static final int THROUGHPUT_MARKER = 9999;
+
     private static volatile CompletableFuture<Optional<CpuPlacement>> processPlacement =
             CompletableFuture.completedFuture(Optional.empty());
 
@@ -47,6 +50,8 @@ public final class CpuPlacement {
     private @Nullable CpuTimes previousTimes;
 
     private int saturatedIntervalCount;
+    private volatile Supplier<CpuDemand> demandSupplier = () -> CpuDemand.LATENCY;
+    private @Nullable CpuClaim throughputClaim;
 
     /** Reads the total time for which a thread of this process was runnable and not running. */
     interface WaitReader {
@@ -96,10 +101,19 @@ public final class CpuPlacement {
         processPlacement.join().ifPresent(placement -> placement.addRequest(request));
     }
 
+    /** Sets what the placement's thread asks in each interval. The default is {@link CpuDemand#LATENCY}. */
+    public static void setDemandSupplier(Supplier<CpuDemand> supplier) {
+        processPlacement.join().ifPresent(placement -> placement.followDemand(supplier));
+    }
+
     /** Starts a process that may use all CPUs of this one. It would otherwise inherit only the unclaimed CPUs. */
     public static Process startProcess(ProcessBuilder builder) throws IOException {
         Optional<CpuPlacement> placement = processPlacement.join();
         return placement.isEmpty() ? builder.start() : placement.get().startUnconfinedProcess(builder);
+    }
+
+    void followDemand(Supplier<CpuDemand> supplier) {
+        demandSupplier = supplier;
     }
 
     void addRequest(CpuRequest request) {
@@ -129,10 +143,14 @@ public final class CpuPlacement {
 
     /** Ends an interval, and returns the CPUs that are left to the threads without a grant. */
     BitSet updateGrants() throws IOException {
+        CpuDemand demand = publishDemand();
         CpuClaim.Table claims = CpuClaim.readTable(namespace);
         for (CpuGrant grant : List.copyOf(grants)) {
             try {
                 grant.updateActivity(claims, waitReader.readWaitNs(grant.getThreadId()));
+                if (demand != CpuDemand.LATENCY || claims.claimedCpus().get(THROUGHPUT_MARKER)) {
+                    grant.stopPolling();
+                }
             } catch (IOException _) {
                 // The thread has ended.
                 grant.releaseCpu();
@@ -163,6 +181,17 @@ public final class CpuPlacement {
         }
         // Processes with other allowed CPUs can claim all of this one's.
         return unclaimedCpus.isEmpty() ? allowedCpus : unclaimedCpus;
+    }
+
+    private CpuDemand publishDemand() throws IOException {
+        CpuDemand demand = demandSupplier.get();
+        if (demand == CpuDemand.THROUGHPUT && throughputClaim == null) {
+            throughputClaim = CpuClaim.tryAcquire(namespace, THROUGHPUT_MARKER, /* isExclusive= */ true, 0);
+        } else if (demand != CpuDemand.THROUGHPUT && throughputClaim != null) {
+            throughputClaim.release();
+            throughputClaim = null;
+        }
+        return demand;
     }
 
     private BitSet getUnclaimedCpus(CpuClaim.Table claims) {

@@ -102,6 +102,28 @@ class CpuPlacementTest {
     }
 
     @Test
+    void stopsAllPollingWhileAnotherProcessNeedsThroughput() throws Exception {
+        CpuPlacement placement = createPlacement();
+        CpuRequest request = CpuRequest.forServer();
+        placement.addRequest(request);
+        runIntervals(placement, request, 1_000, 2);
+
+        CpuPlacement other = createPlacement();
+        CpuRequest otherRequest = CpuRequest.forServer();
+        other.addRequest(otherRequest);
+        other.followDemand(() -> CpuDemand.THROUGHPUT);
+        other.updateGrants();
+        assertThat(runIntervals(placement, request, 1_000, 5).cardinality()).isEqualTo(CPU_COUNT);
+        assertThat(request.isPollingAllowed()).isFalse();
+
+        other.followDemand(() -> CpuDemand.BACKGROUND);
+        runIntervals(other, otherRequest, 1_000, 5);
+        runIntervals(placement, request, 1_000, 2);
+        assertThat(request.isPollingAllowed()).isTrue();
+        assertThat(otherRequest.isPollingAllowed()).isFalse();
+    }
+
+    @Test
     void confinesAThreadButNotTheProcessesThatItStarts() throws Exception {
         BitSet allowedCpus = SchedulerCalls.getAffinity(0);
         var placement = new CpuPlacement(namespace, allowedCpus, this::createIdleTimes, _ -> waitNs);
