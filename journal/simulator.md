@@ -58,3 +58,15 @@ since two cannot certify one. Resetting the log to empty was rejected on paper: 
 | 354900 | A gap of 2.7 s with blocked outbound traffic; not traced | Passes with the fix of 138492 |
 | 344173, `MIXED_FAULTS` | A client's packets to its gateway were dropped, but the gateway's heartbeats arrived and counted as replies, so the SDK neither moved nor reported the request unknown (P10). The first guess, a login faster than the timer, was wrong | Fixed: heartbeats and stream notices no longer count |
 | 621306, `SINGLE_FAULTS` | An outvoted leader was restoring when its successor, one of its two sources, froze: 333 ms. A manifest request to that peer would have waited 2 s | Fixed: both move to another holder after 100 ms |
+
+## Sweeps after gateways began to witness control entries
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| a53fea5 | 3,000 from 610000, and 1,500 of `UPGRADE_WITH_LOST_DISK` from 600000 | 0 |
+| c0b2c9d | 4,000 of `SINGLE_FAULTS` from 620000 | 1: 621306, above |
+| 5153238, 1791780 | 404 and 216, both stopped early | 0 |
+| 726ffe2 | 600 from 650000 | 0 |
+
+The earlier faults appeared in about one seed of 6,000, so these sweeps alone do not show that they are gone. The scripts
+for them in `RollbackTest`, `KnownFailuresTest` and `RecoveryTest` fail on the code before the fixes.
