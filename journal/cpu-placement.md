@@ -86,6 +86,10 @@ What went wrong on the way:
   | Claims are given back while the unclaimed CPUs are saturated | 78 s; the handoff was aborted | |
   | No thread polls during the catch-up; the standby never polls | 25 s | 291 ms |
 
+  Three alternating pairs on 32 idle CPUs agreed: the second row's design had gaps of 99, 108 and 471 ms, against 31, 39
+  and 52 before placement. Yet it kept the old cluster's p99 during the catch-up at 3.9-8.3 ms against 9.5-30, so a
+  design that hands the old leader's CPUs to the new one ahead of the handoff could have both. It was not built.
+
   So no thread polls from the new cluster's start until 10 s after the handoff. On one machine that gives up the gain of
   placement for the length of an upgrade; on separate hosts the old cluster keeps it.
 - **`availableProcessors()` follows the calling thread's affinity,** so a run that started beside another sized itself for
