@@ -144,3 +144,41 @@ Operators and gateways had 4 cores, and workers 2.
   `docs/deployment.md` lacked `shmem_enabled`, without which ZGC warns and uses small pages. The restarted leader made its
   successor end the epoch early, while the previous snapshot was still being written, so that epoch got no checkpoint. The
   bench had assumed that epoch n ends at n times the epoch length; it now follows the reported ends (51e9f4d).
+
+### 100 machines (c6ed520)
+
+The threads of 8-core servers polled on their own CPUs. That was not compared with `-Dlucerna.cpu.placement=false`.
+**Bottlenecks:** steal on the one-core workers at 200,000/s (send lag p99 24 ms of 48), and feed bytes from 400,000/s. With
+balanced followers and 8 gateways, 600,000/s had a p99 of 217 ms and no refusal; the first attempt, with 4, had 1,696 ms.
+
+The complete scenario then passed on 103 machines. The leader's power loss was moved behind the handoff, because a restarted
+operator would have ended the ten-minute epoch early. The echo's p99 was 56 ms, against 29 ms on nearly the same machines
+half an hour before, so only the ratios compare. One green machine showed 0.1 cores of steal while idle and 2.9 under load,
+and it won the last election: idle steal is a poor basis for choosing machines.
+
+### The run on 853 machines that did not happen
+
+The plan was 920 machines within a fixed budget of core-hours, with the start of machines billed.
+
+| Step | Assumed | Measured |
+| --- | --- | --- |
+| Start of 104, 220, 100 and 430 machines | 0.65 s each, plus a minute | 88, 195, 125 and 540 s |
+| Copy of the build to 853 machines | 60 s | 118 s |
+| Removal of one machine | At once | 19-43 s |
+
+With all machines up, the budget covered 716 s, and the run needed 910 s. Removing single machines was too slow, and
+finding that out cost another 108 s of the whole cluster. The 750 added workers were then released unused, which wasted about
+300 of the 540 core-hours spent. The mistakes: extrapolating the start time from small clusters, leaving a margin of 4%, and
+putting all added workers in one group, which could only be released whole. A complete run needs about 600 core-hours of its
+own, in a cluster started at its full size. 54 of the machines also reported missing links.
+
+### Soak (4b2dc9e)
+
+It ran the build from before this attempt's changes, beside the other runs. Nothing grew except the state, the snapshots, the
+operators' memory (1.2 times the state's growth, not attributed further) and the registry's old generation, which was never
+collected. The reference flow adds 1,700 resting orders a second at first, so a flat state needs another mix. Five workers of
+2 cores were too few: their send lag had a p99 of 127 ms, and 2.2 s in the worst ten minutes.
+
+### Merge time
+
+Seconds are now merged in parallel. 84 results of 755 s take 5 s. The gain was not measured apart, nor with 960 results.
