@@ -18,8 +18,10 @@ import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -135,7 +137,18 @@ public final class Upgrade {
                     waitForStatus(generation, "the old cluster has a leader", latest -> latest.epoch() > 0);
             long handoffEpoch =
                     status.epoch() + (1L << count) + (status.epochRemainingMs() < ANNOUNCEMENT_LEAD_MS ? 1 : 0);
-            long id = announce(generation, handoffEpoch);
+            long id;
+            try {
+                id = announce(generation, handoffEpoch);
+            } catch (UserInputException e) {
+                if (count + 1 < MAX_ANNOUNCEMENT_COUNT
+                        && e.getCause() instanceof RegistryRefusalException refusal
+                        && refusal.getCode() == RefusalCode.STALE_ANNOUNCEMENT) {
+                    // The checkpoint of handoffEpoch was registered after the status was read.
+                    continue;
+                }
+                throw e;
+            }
             UpgradeStatus decided = waitForStatus(
                     generation,
                     "the old cluster has logged announcementId=" + id,
