@@ -16,21 +16,32 @@ are model-labelled. None hides lost data or a wrong answer.
 | 6083525 | Narrow: snapshot I/O errors are tolerated at start, and a repair ends overlapping stalls | |
 | cb1e337 | The process tests skip the compiler warm-up | Only the benchmark and acceptance tests restart operators with it; it took 43 s on saturated cores |
 
-## Restorations
+## The second check
 
-These changes were made later, and their verdicts are the author's.
+A third model, which wrote none of the changes, read every later change to those tests and to `GapListTest`, from 4b2dc9e
+on. Its verdicts are model-labelled. None hides lost data or a wrong answer.
 
-| Commit | Change to the system | The test now |
-| --- | --- | --- |
-| 4780b11 | `upgrade announce` chooses an epoch that blue can still learn of, and blue waits for green's lag to fall | The audit uses the command and the default settings. So does the process `UpgradeTest`, which had both limits at 500 ms |
-| 3572ddb | A start waits only for a majority's snapshot lists | The precondition stays, since a missing operator is a second fault. `startingOperatorDoesNotWaitForAnUnreachablePeer` covers the excluded case |
-| 48ba34a | Gateways probe a silent link, and a started operator does not campaign before they reconnect | No precondition on gateways, and a client's reconnect has the gap limit again |
-| 6083525 | A failed deletion of a damaged snapshot file no longer stops a start | No error of the snapshot disk may stop an operator, and a repair ends no other fault's stall |
-| cb1e337 | A start waits at most 3 s for the compiler warm-up | `ClusterFaultTest` restarts a leader with it. The other restarts skip it, to keep the suite's duration |
-| d1d5643 | None | **Not restored.** With under four cores the audit still uses a longer election timeout, a lower rate and no upgrades. An election timeout that grows while leaders keep changing might remove the need; it was not built |
+### Earlier weakenings
 
-`WitnessTest.neverConnectsToAGenerationBeforeItsWatermark` was replaced, because a gateway now connects to that
-generation as a witness. The new test requires that it sends no input or query there.
+| Commit | Change to the system | The test now | Verdict |
+| --- | --- | --- | --- |
+| 4780b11 | `upgrade announce` chooses an epoch that blue can still learn of, and blue waits for green's lag to fall | The audit and the process `UpgradeTest` use the default settings. The audit uses the command, except where it must know the time in advance | Restored. The audit's lag limit of 250 ms became the default's upper end, so a new simulator test holds the gap to 50 ms while green stalls |
+| 3572ddb | A start waits only for a majority's snapshot lists | The precondition stays, since a missing operator is a second fault. `startingOperatorDoesNotWaitForAnUnreachablePeer` covers the excluded case, at 300 ms | Restored |
+| 48ba34a | Gateways probe a silent link, and a started operator does not campaign before they reconnect | No precondition on gateways, and a client's reconnect has the gap limit again | Restored |
+| 6083525 | A failed deletion of a damaged snapshot file no longer stops a start | No error of the snapshot disk may stop an operator, and a repair ends no other fault's stall | Restored |
+| cb1e337 | A start waits at most 3 s for the compiler warm-up | `ClusterFaultTest` restarts a leader with it. The other restarts skip it, to keep the suite's duration | Restored in one test |
+| d1d5643 | None | With under four cores the audit still uses a longer election timeout, a lower rate and no upgrades. An election timeout that grows while leaders keep changing might remove the need; it was not built | **Not restored** |
 
-The audit's partitions of the registry had never had an effect: the registry's client ignored the port redirects. It now
-uses them.
+### New changes
+
+| Change | Verdict |
+| --- | --- |
+| Simulator: `RollbackTest`, new scripts in `KnownFailuresTest` and `UpgradeTest`, and green cut off while blue loses a disk | Additive |
+| Audit: `--handoff-matrix`; no inactive operator may lead after an upgrade; a refused announcement is no longer repeated | Stricter. The matrix has no gap limit in the three cases in which the active cluster has no majority, which P9's limits exclude; those check P10 |
+| Audit: partitions of the registry, which had never had an effect because its client ignored the port redirects | Stricter |
+| `WitnessTest.neverConnectsToAGenerationBeforeItsWatermark` was replaced, because a gateway now connects to that generation as a witness | As strict: nothing but a hello may be sent there, although it has a leader |
+| Process `UpgradeTest`: the divergent operator is made the leader, and the next release adds a field to the state | Stricter |
+| `RunbookTest` was split into three classes | The same assertions, and a test of the rotation |
+| `GapListTest`: the gap is the median of the busiest workers' own gaps, and the test allows it 1 ms of overstatement in place of 0.5 ms | The old definition was wrong on many machines, where clock offsets shortened an outage. The new figure is never below the old exact one, which the test still requires, so it is stricter on the system |
+| `RegistryRoutesTest.refusesOversizedBodies` moved to `RegistryServerTest` without its case of 64 MiB | **Weaker**, and repaired: the case is back, and the audit checks both limits |
+| The bench's liquidation monitor allows for one funding payment when a fill arrives within 0.5 s of it, and ends a breach that funding cures | A measurement, not a fault test. Its model was wrong, and the allowance is that of one payment |
