@@ -57,12 +57,17 @@ class _RelayLoop:
 
     def _open_listener(self, route: Route) -> int:
         listener = socket.create_server(("127.0.0.1", 0))
+        listener.setblocking(False)
         self._listeners[listener.fileno()] = listener, route
         self._poller.register(listener, select.EPOLLIN)
         return int(listener.getsockname()[1])
 
     def _accept_connection(self, listener: socket.socket, route: Route) -> None:
-        client = listener.accept()[0]
+        try:
+            client = listener.accept()[0]
+        except BlockingIOError:
+            # The event was for a stream that has closed since the poll, and whose descriptor this listener reuses.
+            return
         try:
             server = socket.create_connection(("127.0.0.1", route[1]), timeout=0.05)
         except OSError:
