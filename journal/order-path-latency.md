@@ -112,3 +112,10 @@ has no CPUs left for more threads.
 | A saturated shard defers live events for up to 20 ms (commit 7cd2a78), with up to four reads of a busy client link in a cycle. Three alternating pairs at 700,000/s | p99 16.5, 17.8, 27.5 ms against 12.9, 20.6 and one run with 970 s of steal. The feeds' p99 doubled. The deferral was removed |
 | Sessions that leave a slow gateway, first version, at 800,000/s | p99 of a second 100-1,500 ms against 17-27: under overload every move made more. Moves now need repeated evidence and another host |
 | Unix sockets for links on one machine | A send takes 1.5-3.8 µs instead of 6-11. Not built: it would speed up the benchmark and no real deployment |
+
+### Result
+
+Three full reference runs, alternating with `baseline` on an idle machine (bccb8e7): p99 1.86, 1.93 and 1.69 ms against
+5.06, 3.86 and 3.65; p99.9 2.4-3.0 against 11.8-14.8; maximum 7-13 against 44-81. The target of 0.75 ms would leave 0.25 ms
+beyond the disk's own p99 for six hops and a burst. Not measured: what verification and TLS cost by themselves (TLS was
+10-12% of a shard's and a load thread's profile), five operators on one machine, and a cluster with 20 GB of state.
