@@ -51,7 +51,17 @@ rows 4 and 5 are close to a comparison of one change.
 | 4 | The same, with the web rate raised in steps | About 20 claimed; 3 | 1.6 / 8.9 | 2.9 / 3.2 | 0.7 cores |
 | 5 | Sessions on the connections' thread; it and the generator's poll on CPUs of their own | About 24 claimed; 3 | 0.65 / 2.3 | 2.4 / 2.5 | 3 polling |
 
-Rows 2 and 3 had 3 million resting orders. Row 1 had 66 s of steal, and row 4 had 27 s.
+Rows 2 and 3 had 3 million resting orders. Row 1 had 66 s of steal, row 4 had 27 s, and row 5 had 2 s.
+
+Row 5 meets the target, and is the only run that shows both halves of it. Two later ones:
+
+- The same command with 51 s of steal: REST p99 8.0 ms, WebSocket 7.6 ms, and the binary protocol 7.4 ms with the web load
+  and 14.1 ms without, which says nothing about a change of 10%.
+- The default 4 gateways and 4 workers on all 32 CPUs, at 553a99d, with about 21 s of steal: the binary p99 of single
+  seconds was 15 to 180 ms, in the phases without web load too. The load threads used 5.7 CPUs of 8, so some had
+  apparently lost their claims, while the web loops, which keep a CPU for 10 s of idleness, used 3.2. The run reached its
+  time limit in the final reads, so it has no web figures and no promise check. Ranking the web loops' requests below the
+  load threads' was not tried.
 
 ### What the profile showed
 
