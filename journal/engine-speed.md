@@ -222,11 +222,35 @@ tables that are still empty (1/400 of the state each) did not change that second
 
 `liquidation_s` was 1.029 and 1.026 s in two runs of different speed. The workload's funding event coincides with an oracle
 tick, and the monitor's model can then lose that payment and call an account breached until the next tick. A replay found no
-account under maintenance margin whenever the scan was idle and not requested. The monitor now counts the payment as its error.
+account under maintenance margin whenever the scan was idle and not requested. Counting the payment as the monitor's error changed
+nothing (1.032 s), so that guess was at best incomplete. The monitor also kept a breach open when funding cured it, until the
+next tick; that fits all the runs, including one of 17 s in which no tick followed. It is fixed, but the run that should have
+confirmed it was stopped before its report.
+
+### The final build against the start
+
+The gains above did not add up. Against commit 4b2dc9e the final engine's ratio was 1.00 on a loaded machine and 0.93 on a
+quieter one. The frame fingerprints and the scan's prefetch were added without being measured alone, and may cost what the rest
+gained. On the exchange-core mix, alternating processes gave 1.65, 2.18 and 1.68 million commands/s before and 1.99, 2.18 and
+1.46 million after, which shows no difference.
+
+### Cost of the risk features
+
+One pair of cluster runs on 3 million orders, 14 s each. "Off" has constant prices, so no scan runs. "On" has moving prices,
+stops on 30% of the positions, cancel-on-disconnect for all makers and one funding event. Rate limits apply in both.
+
+| | p50 | Median of the seconds' p99 | Engine time a message on the three operators | Steal |
+| --- | --- | --- | --- | --- |
+| Off | 0.625 ms | 4.2 ms | 677, 820, 590 ns | 4.7 s |
+| On | 0.64 ms | 3.6 ms | 850, 869, 914 ns | 1.2 s |
+
+Latency is within 10%, and engine time is 26% higher. One pair with that much steal establishes neither. In a profile of the
+replay the scan is 2.5% of the time.
 
 ### Restore on several threads
 
 The threads that took page faults now also decode chunks and build the books of ranges of markets. My first version opened the
 price levels while linking, in order of id; that made one thread miss on every level, and gained only 6.5 → 5.2 s. Levels are now
 opened by the threads that build the books, under one lock. On memory that the host must fault in first, a restore took 20 s or
-more with either version.
+more with either version. On a loaded machine, alternating in one process, the old restore took 5.0, 3.8 and 3.2 s and the
+final one 3.9, 4.0 and 3.6 s, so **no gain is shown**; it was not measured with idle cores for the helping threads.
