@@ -54,7 +54,7 @@ Two were missed at first:
 
 - `handoff_max_lag_ms` is 250, not the default 50. It is a setting of the product, not a check: blue aborts a handoff when
   green lags more. On the overloaded machine green lagged by up to 188 ms at the boundary, so blue aborted before `SEAL`
-  and the handoff's later steps did not run. The limit of P9 stays 1 s. The audit does not exercise the default.
+  and the handoff's later steps did not run. The limit of P9 stays 1 s. Since 783965a the audit uses the default.
 - The link cuts were for a time held for 0.7 s in place of up to 5 s, and the default run had 6 faults in place of 8. A
   model's review found both, and both are restored. The runs below from seed 21 on had the short cuts.
 
@@ -82,7 +82,34 @@ a minority fault and 2.2 s in an aborted upgrade. The time limits of P8 to P10 t
 With an upgrade to five operators and a 100 ms election timeout, a run on two shared cores elected leaders without end.
 That is why the defaults depend on the number of cores.
 
-## The run after the last code change
+## The run after the first round's last code change
 
 `TMPDIR=/dev/shm bin/audit --clusters 8 --faults 200` at 575eead, beside the test suite, with the long link cuts and
 without `--timing`: 200 faults, 1,330,612 acknowledgments, no violation, in 454 s.
+
+## The second round
+
+A model that had written none of the product or the audit compared the audit with what the docs now promise. It added
+checks of the observer key and of the registry's body limits. Early checkpoints had never run on real processes under
+faults, because the default replay limit exceeds a 2 s epoch of this load; half the seeds now lower it. The rotation of
+the master secret and REST orders stay outside the audit, and `docs/guarantees.md` says so.
+
+The recorded files of `RecordedDataTest` were not regenerated. No stored format has changed since they were written, and
+this build replays them to their digest, which is the stronger evidence.
+
+All runs were without `--timing`, with their files in memory.
+
+| Run | Conditions | Faults | Acknowledged | Outcome |
+| --- | --- | --- | --- | --- |
+| Seed 3, trying the new checks, twice | Three cores at a load average over 70 | 1 each | | The first was stopped. The second **failed P8**: green's JVMs wrote no log line in 120 s |
+| The same | 26 shared cores | 6 | 64,598 | Passed |
+| `--clusters 8 --faults 200` at bccb8e7 | Beside the test suite and a simulator sweep, load average up to 386 | 179 | 1,284,970 | **Failed**: six clusters passed, and two ended before their final checks |
+
+- **Seed 3: no `upgrade announce` succeeded in 120 s.** Each operator had seen 178 to 267 elections. Of ten tries, one
+  could not reach the registry and eight were refused because green was not seen to be ready. The last was refused as
+  stale, since its epoch had been registered while the command ran. The command now repeats that for a later epoch
+  (3761300). Elections without end on starved cores remain: the election timeout does not adapt.
+- **Seed 8 hung in the audit's own relay**, which blocked in `accept` after an event of a closed stream reached a new
+  listener with the same descriptor. The listeners no longer block.
+
+`lucerna simulate --seed 9000000 --count 4000 --threads 6` at bccb8e7 was stopped after 2,898 seeds, of which none failed.

@@ -63,3 +63,24 @@ a login started in reverse order, and a list of open orders could exhaust a gate
   requests (4,000) found nothing.
 - 104 variants of `lucerna.toml`, a cluster file, `settings.toml` and a workload (encodings, line ends, spacing, quoting)
   gave no misread and no crash. One message named a Jackson option and now names the expected type.
+
+## The second review
+
+Another model read the changes to the servers and the SDK from 4b2dc9e to 3761300. The findings are model-labelled, and
+were found by reading.
+
+| Finding | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| A listener's exception left `EventChannel` in the middle of a batch, and the session thread carried on | The frames of other web sessions were lost, and after 15 such exceptions the web API stopped | The exception closes only its own link | `InProcessNetworkTest` |
+| A closed connection left its request in the registry's queue | The queue had no bound | The request is removed | `RegistryServerTest` |
+| CPU placement needs `gettid`, which glibc has only from 2.30 | On an older system every server with 8 CPUs stopped at its start | Placement is off there | None |
+| Only the leader knew that it had postponed `SEAL` | After a failover the handoff and the checkpoint came an epoch late | The next leader ends the epoch | The simulator's `UpgradeTest` |
+
+It found nothing in these:
+
+- The commit witnesses, retirement and early checkpoints.
+- The wake-ups and memory ordering of `EventChannel`, and the bounds of `OffloadedNetwork`.
+- Result blocks under an open frozen view, the parallel restore, the deleveraging heap's stale entries, and prefetching
+  of uncommitted batches.
+- The observer key, which has no scope although its account id is the insurance fund's, and a crash at each step of a
+  master secret rotation.
