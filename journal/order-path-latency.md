@@ -119,3 +119,7 @@ Three full reference runs, alternating with `baseline` on an idle machine (bccb8
 5.06, 3.86 and 3.65; p99.9 2.4-3.0 against 11.8-14.8; maximum 7-13 against 44-81. The target of 0.75 ms would leave 0.25 ms
 beyond the disk's own p99 for six hops and a burst. Not measured: what verification and TLS cost by themselves (TLS was
 10-12% of a shard's and a load thread's profile), five operators on one machine, and a cluster with 20 GB of state.
+
+A follower that lost its disk 35 s into an epoch was under 1 s behind after 39 s, against at most 24 s before this round.
+The leader ended the epoch early for it 8 s after its start, and that checkpoint took 13 s. Whether that, or its restore
+on the shared CPUs, cost the time was not traced, nor was the moment at which it voted.
