@@ -104,6 +104,7 @@ All runs were without `--timing`, with their files in memory.
 | Seed 3, trying the new checks, twice | Three cores at a load average over 70 | 1 each | | The first was stopped. The second **failed P8**: green's JVMs wrote no log line in 120 s |
 | The same | 26 shared cores | 6 | 64,598 | Passed |
 | `--clusters 8 --faults 200` at bccb8e7 | Beside the test suite and a simulator sweep, load average up to 386 | 179 | 1,284,970 | **Failed**: six clusters passed, and two ended before their final checks |
+| The same at 2cfd2ee, after both fixes below | 26 cores, so the audit chose 300 requests a second and a 400 ms election timeout | 200 | 737,506 | Passed in 534 s, with 17 completed and 8 aborted upgrades and 8 early checkpoints |
 
 - **Seed 3: no `upgrade announce` succeeded in 120 s.** Each operator had seen 178 to 267 elections. Of ten tries, one
   could not reach the registry and eight were refused because green was not seen to be ready. The last was refused as
@@ -111,5 +112,7 @@ All runs were without `--timing`, with their files in memory.
   (3761300). Elections without end on starved cores remain: the election timeout does not adapt.
 - **Seed 8 hung in the audit's own relay**, which blocked in `accept` after an event of a closed stream reached a new
   listener with the same descriptor. The listeners no longer block.
+
+The repeat had lighter settings than the failed run, so it does not show that the first failure is gone under that load.
 
 `lucerna simulate --seed 9000000 --count 4000 --threads 6` at bccb8e7 was stopped after 2,898 seeds, of which none failed.

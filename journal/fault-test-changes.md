@@ -44,4 +44,4 @@ on. Its verdicts are model-labelled. None hides lost data or a wrong answer.
 | `RunbookTest` was split into three classes | The same assertions, and a test of the rotation |
 | `GapListTest`: the gap is the median of the busiest workers' own gaps, and the test allows it 1 ms of overstatement in place of 0.5 ms | The old definition was wrong on many machines, where clock offsets shortened an outage. The new figure is never below the old exact one, which the test still requires, so it is stricter on the system |
 | `RegistryRoutesTest.refusesOversizedBodies` moved to `RegistryServerTest` without its case of 64 MiB | **Weaker**, and repaired: the case is back, and the audit checks both limits |
-| The bench's liquidation monitor allows for one funding payment when a fill arrives within 0.5 s of it, and ends a breach that funding cures | A measurement, not a fault test. Its model was wrong, and the allowance is that of one payment |
+| c9d452e, eddcd06: the bench's liquidation monitor allows for one funding payment when a fill arrives within 0.5 s of it, and ends a breach that funding cures | A measurement, not a fault test. Its model was wrong about funding. The first is looser: a breach smaller than that one payment goes untimed until the account's next fill. The second still counts the time up to the cure |
