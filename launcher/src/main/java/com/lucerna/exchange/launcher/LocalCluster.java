@@ -29,7 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private final StatusClient statusClient;
     private final Map<Node, JavaLauncher> launchers = new ConcurrentHashMap<>();
     private volatile Function<Node, List<String>> extraOptions = _ -> List.of();
-    private volatile boolean isSpinAllowed = true;
+    private volatile boolean isCpuPlacementEnabled = true;
 
     /** Starts nothing yet. Unless {@code isDetached}, the servers that it starts die with this process. */
     public LocalCluster(Deployment deployment, boolean isDetached) {
@@ -45,8 +45,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Stops later servers from taking CPUs of their own and from touching their heap ahead, for a light load. */
-    public LocalCluster disableSpinning() {
-        isSpinAllowed = false;
+    public LocalCluster disableCpuPlacement() {
+        isCpuPlacementEnabled = false;
         return this;
     }
 
@@ -95,7 +95,9 @@ public final class LocalCluster implements AutoCloseable {
         if (findProcess(node).isEmpty()) {
             JavaLauncher build = launchers.getOrDefault(node, JavaLauncher.forThisBuild());
             Process process = new JavaLauncher(
-                            build.classPath(), build.mainClass(), ServerOptions.listOptions(node, isSpinAllowed))
+                            build.classPath(),
+                            build.mainClass(),
+                            ServerOptions.listOptions(node, isCpuPlacementEnabled))
                     .withOptions(extraOptions.apply(node))
                     .withOptions(build.jvmOptions())
                     .startProcess(node.listArguments(deployment), deployment.getLogFile(node.getName()), isDetached);

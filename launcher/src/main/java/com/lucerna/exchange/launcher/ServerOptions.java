@@ -15,18 +15,18 @@ final class ServerOptions {
 
     private ServerOptions() {}
 
-    static List<String> listOptions(Node node, boolean isSpinning) {
+    static List<String> listOptions(Node node, boolean isCpuPlacementEnabled) {
         List<String> options = new ArrayList<>(
                 List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=16g"));
         if (node.kind() == Node.Kind.REGISTRY) {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx1g"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
-            if (isSpinning && CpuPlacement.PROCESSOR_COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
+            if (isCpuPlacementEnabled && CpuPlacement.PROCESSOR_COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
                 options.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
             }
         }
-        if (!isSpinning) {
+        if (!isCpuPlacementEnabled) {
             options.add("-D" + CpuPlacement.ENABLED_PROPERTY + "=false");
         }
         if (node.kind() != Node.Kind.REGISTRY) {

@@ -41,7 +41,7 @@ public final class TestExchange implements AutoCloseable {
 
     public TestExchange(Path directory, long epochLengthMs) {
         DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs).withElectionTimeoutMs(300);
-        cluster = LocalCluster.create(directory, plan).disableSpinning().addJvmOptions(_ -> FAST_START_OPTIONS);
+        cluster = LocalCluster.create(directory, plan).disableCpuPlacement().addJvmOptions(_ -> FAST_START_OPTIONS);
     }
 
     /** Starts the servers and lists the market. */

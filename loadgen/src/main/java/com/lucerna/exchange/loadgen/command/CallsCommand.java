@@ -67,7 +67,7 @@ final class CallsCommand implements Callable<Integer> {
                     directory.getDeploymentPath(),
                     DeploymentPlan.createLocal(3, 2, 1, EPOCH_LENGTH_MS).withElectionTimeoutMs(500)));
             var exchange = new CallsExchange(
-                    cluster.disableSpinning().start().getDeployment(),
+                    cluster.disableCpuPlacement().start().getDeployment(),
                     orderCount,
                     accountCount,
                     launcher == null ? List.of() : List.of(launcher.toString()));

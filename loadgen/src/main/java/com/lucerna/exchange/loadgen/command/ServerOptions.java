@@ -57,11 +57,12 @@ final class ServerOptions {
     private @Nullable Integer threadCount;
 
     @Option(
-            names = "--spin",
+            names = "--cpu-placement",
             arity = "1",
             paramLabel = "true|false",
-            description = "Poll instead of blocking. Default: with 24 cores or more, from 100,000 messages/s.")
-    private @Nullable Boolean isSpinning;
+            description =
+                    "Give busy threads CPUs of their own. Default: with 24 cores or more, from 100,000 messages/s.")
+    private @Nullable Boolean isCpuPlacementEnabled;
 
     WorkDirectory createDirectory(String prefix, WorkDirectory.Retention retention) {
         return new WorkDirectory(parentDirectory, prefix, retention);
@@ -74,7 +75,7 @@ final class ServerOptions {
                 checkCount("--shards", Objects.requireNonNullElse(shardCount, defaults.shardCount())),
                 checkCount("--workers", Objects.requireNonNullElse(workerCount, defaults.workerCount())),
                 checkCount("--threads", Objects.requireNonNullElse(threadCount, defaults.threadCount())),
-                Objects.requireNonNullElse(isSpinning, defaults.isSpinning()));
+                Objects.requireNonNullElse(isCpuPlacementEnabled, defaults.isCpuPlacementEnabled()));
     }
 
     /** Creates the servers, which {@code directory} ends, and starts none. */

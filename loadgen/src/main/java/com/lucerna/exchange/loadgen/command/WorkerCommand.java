@@ -46,11 +46,11 @@ final class WorkerCommand implements Runnable {
     private int threadCount = 1;
 
     @Option(
-            names = "--spin",
+            names = "--cpu-placement",
             arity = "1",
             paramLabel = "true|false",
-            description = "Poll instead of blocking, which takes a core for each thread.")
-    private boolean isSpinning;
+            description = "Give each busy load thread a CPU of its own, on which it polls.")
+    private boolean isCpuPlacementEnabled;
 
     @Option(names = "--supervised", hidden = true)
     private boolean isSupervised;
@@ -65,7 +65,8 @@ final class WorkerCommand implements Runnable {
         }
         LongSupplier startTime =
                 isSupervised ? followSupervisor()::join : checkPreloadEndsBefore(options.parseStartTimeMs());
-        var worker = new Worker(context, workerIndex, ServerOptions.checkCount("--threads", threadCount), isSpinning);
+        var worker = new Worker(
+                context, workerIndex, ServerOptions.checkCount("--threads", threadCount), isCpuPlacementEnabled);
         PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
         try (ScheduledExecutorService printer = Executors.newSingleThreadScheduledExecutor()) {
             printer.scheduleAtFixedRate(

@@ -32,7 +32,7 @@ public final class Administrator implements AutoCloseable {
     private final ClientSession session;
 
     Administrator(RunContext context) {
-        thread = new ClientThread("controller", context, /* isSpinning= */ false);
+        thread = new ClientThread("controller", context, /* isCpuPlacementEnabled= */ false);
         signer = DeploymentClients.createAdminSigner(context.deployment());
         session = openSession(Limits.ADMIN_KEY_ID, FIRST_SLOT);
     }

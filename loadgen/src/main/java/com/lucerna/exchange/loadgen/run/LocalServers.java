@@ -49,8 +49,8 @@ public final class LocalServers implements AutoCloseable {
                 .withBasePort(basePort)
                 .withElectionTimeoutMs(Math.max(electionTimeoutMs, (int) (10 * roundTripMs)));
         cluster = LocalCluster.create(directory, plan);
-        if (!topology.isSpinning()) {
-            cluster.disableSpinning();
+        if (!topology.isCpuPlacementEnabled()) {
+            cluster.disableCpuPlacement();
         }
         network = Testbed.needsRelays(workload)
                 ? new NetworkFaults(cluster, Duration.ofNanos((long) (roundTripMs * 1e6)))

@@ -7,9 +7,10 @@ import com.lucerna.exchange.protocol.Limits;
  * How many processes and threads a run on one machine uses.
  *
  * @param threadCount the load threads of each worker
- * @param isSpinning whether load threads and servers poll instead of blocking
+ * @param isCpuPlacementEnabled whether busy load threads and servers take CPUs of their own
  */
-public record Topology(int gatewayCount, int shardCount, int workerCount, int threadCount, boolean isSpinning) {
+public record Topology(
+        int gatewayCount, int shardCount, int workerCount, int threadCount, boolean isCpuPlacementEnabled) {
     /** A process may hold 20,000 sockets; this leaves room for those of a failed gateway. */
     private static final int MAX_SESSIONS_PER_PROCESS = 13_000;
     /** Reads are checked across gateways. */
@@ -17,8 +18,8 @@ public record Topology(int gatewayCount, int shardCount, int workerCount, int th
 
     private static final int CORES_PER_LOAD_THREAD = 4;
     private static final int MESSAGES_PER_THREAD = 25_000;
-    private static final int MIN_SPINNING_CORE_COUNT = 24;
-    private static final int MIN_SPINNING_RATE = 100_000;
+    private static final int MIN_PLACEMENT_CORE_COUNT = 24;
+    private static final int MIN_PLACEMENT_RATE = 100_000;
 
     public static Topology chooseFor(Workload workload, int coreCount) {
         int sessionCount =
@@ -32,6 +33,6 @@ public record Topology(int gatewayCount, int shardCount, int workerCount, int th
                 Math.clamp(threadCount / gatewayCount, 1, Limits.MAX_SHARDS_PER_GATEWAY),
                 processCount,
                 Math.max(1, threadCount / processCount),
-                coreCount >= MIN_SPINNING_CORE_COUNT && workload.getPeakRate() >= MIN_SPINNING_RATE);
+                coreCount >= MIN_PLACEMENT_CORE_COUNT && workload.getPeakRate() >= MIN_PLACEMENT_RATE);
     }
 }

@@ -52,7 +52,7 @@ final class WorkerProcess implements AutoCloseable {
                 "--index=" + workerIndex,
                 "--count=" + topology.workerCount(),
                 "--threads=" + topology.threadCount(),
-                "--spin=" + topology.isSpinning(),
+                "--cpu-placement=" + topology.isCpuPlacementEnabled(),
                 "--id-offsets=" + offsets.accountId() + "," + offsets.keyId() + "," + offsets.marketId(),
                 "--max-result-bytes=" + ResultFiles.UNLIMITED_BYTES,
                 "--output=" + resultFile));
@@ -116,7 +116,7 @@ final class WorkerProcess implements AutoCloseable {
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Xmx" + 4 * heapMib + "m"));
-        if (topology.isSpinning()) {
+        if (topology.isCpuPlacementEnabled()) {
             options.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
         }
         String extraOptions = Objects.requireNonNullElse(System.getenv("LUCERNA_WORKER_OPTIONS"), "")

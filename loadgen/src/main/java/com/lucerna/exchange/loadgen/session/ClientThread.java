@@ -62,11 +62,11 @@ public final class ClientThread implements AutoCloseable {
         long getNextArrivalNs();
     }
 
-    public ClientThread(String name, RunContext context, boolean isSpinning) {
+    public ClientThread(String name, RunContext context, boolean isCpuPlacementEnabled) {
         this.context = context;
         Deployment deployment = context.deployment();
         loop = new AgentLoop(name, failure::completeExceptionally);
-        if (isSpinning) {
+        if (isCpuPlacementEnabled) {
             loop.requestCpu(CpuRequest.forLoad());
         }
         group = new SessionGroup(

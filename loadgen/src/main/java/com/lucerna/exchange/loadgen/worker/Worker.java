@@ -42,7 +42,7 @@ public final class Worker {
     private volatile Stage stage = Stage.WAITING_FOR_SETUP;
 
     /** Starts the threads, which connect nothing yet. */
-    public Worker(RunContext context, int workerIndex, int threadCount, boolean isSpinning) {
+    public Worker(RunContext context, int workerIndex, int threadCount, boolean isCpuPlacementEnabled) {
         this.context = context;
         this.workerIndex = workerIndex;
         RunPlan plan = context.plan();
@@ -50,11 +50,11 @@ public final class Worker {
         var services = new WorkerServices(new BestPrices(plan), new FeedLatencyProbe(), transfers, preloadedCount);
         int[] clientIndexes = plan.listWorkerClients(workerIndex);
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
-            threads.add(new ClientThread("load-" + threadIndex, context, isSpinning));
+            threads.add(new ClientThread("load-" + threadIndex, context, isCpuPlacementEnabled));
             groups.add(new LoadGroup(
                     threads.getLast(), services, plan.selectClients(clientIndexes, threadIndex, threadCount)));
         }
-        threads.add(new ClientThread("observers", context, /* isSpinning= */ false));
+        threads.add(new ClientThread("observers", context, /* isCpuPlacementEnabled= */ false));
         observers = new Observers(threads.getLast(), services, workerIndex);
         webLoad = new WebLoad(context, workerIndex);
     }
