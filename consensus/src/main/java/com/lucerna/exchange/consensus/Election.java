@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
  * timeouts alone, so a node that can send but not receive cannot hold the others back.
  */
 final class Election {
+    private static final int STAGGERS_PER_TIMEOUT = 10;
+
     private final NodeState state;
     private final Outbox outbox;
     private final Recovery recovery;
@@ -27,6 +29,8 @@ final class Election {
 
     private int voteMask;
     private boolean isFirstAttempt = true;
+    /** The last term in which this node has voted since it had a leader, or 0. */
+    private long votedTerm;
 
     Election(NodeState state, Outbox outbox, Recovery recovery, RandomGenerator random, Runnable onElected) {
         this.state = state;
@@ -47,9 +51,10 @@ final class Election {
 
     /** Restarts the election timeout; a leader calls it too, for the time after it steps down. */
     void onLeaderContact() {
-        deadlineNs = state.getNowNs() + state.electionTimeoutNs + 2 * getStaggerNs();
+        deadlineNs = state.getNowNs() + state.getElectionTimeoutNs() + 2 * getStaggerNs();
         isFirstAttempt = true;
         candidateTerm = 0;
+        votedTerm = 0;
     }
 
     void onLeaderLoss() {
@@ -59,7 +64,7 @@ final class Election {
 
     private long getStaggerNs() {
         int rank = Math.floorMod(state.config.nodeId() - state.getLeaderId() - 1, state.config.nodeCount());
-        return rank * state.heartbeatIntervalNs;
+        return rank * state.getElectionTimeoutNs() / STAGGERS_PER_TIMEOUT;
     }
 
     int poll() {
@@ -104,13 +109,21 @@ final class Election {
             state.enterTerm(state.getTerm() + 1, state.config.nodeId(), RaftRole.CANDIDATE);
             candidateTerm = state.getTerm();
             voteMask = selfMask;
+            recordVote();
             setRandomDeadline();
             sendRequests();
         }
     }
 
+    private void recordVote() {
+        if (votedTerm != 0 && votedTerm != state.getTerm()) {
+            state.electionTimeout.recordDelay(state.getNowNs());
+        }
+        votedTerm = state.getTerm();
+    }
+
     private void setRandomDeadline() {
-        deadlineNs = state.getNowNs() + random.nextLong(state.electionTimeoutNs / 2, state.electionTimeoutNs);
+        deadlineNs = state.getNowNs() + random.nextLong(state.getElectionTimeoutNs() / 2, state.getElectionTimeoutNs());
     }
 
     private void sendRequests() {
@@ -135,7 +148,7 @@ final class Election {
         if (isGranted && isFirstAttempt) {
             isFirstAttempt = false;
             state.setRole(RaftRole.FOLLOWER, RaftNode.NO_NODE);
-            deadlineNs = Math.max(deadlineNs, state.getNowNs() + state.electionTimeoutNs / 2);
+            deadlineNs = Math.max(deadlineNs, state.getNowNs() + state.getElectionTimeoutNs() / 2);
         } else if (isEligible
                 && isFirstAttempt
                 && state.getRole() == RaftRole.FOLLOWER
@@ -160,8 +173,9 @@ final class Election {
         boolean isGranted = term == state.getTerm() && isVoteAvailable && isLogAcceptable(candidateLast);
         if (isGranted) {
             state.useVote(candidateId);
+            recordVote();
             isFirstAttempt = false;
-            deadlineNs = state.getNowNs() + state.electionTimeoutNs;
+            deadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
         }
         outbox.sendVoteReply(candidateId, isGranted);
     }

@@ -118,7 +118,7 @@ final class LeaderReplication {
     }
 
     boolean isActiveVoter(FollowerProgress follower) {
-        return follower.isVoter && state.getNowNs() - follower.lastReplyNs < state.electionTimeoutNs;
+        return follower.isVoter && state.getNowNs() - follower.lastReplyNs < state.getElectionTimeoutNs();
     }
 
     int getActiveVoterMask() {
@@ -127,6 +127,21 @@ final class LeaderReplication {
             mask |= isActiveVoter(follower) ? 1 << follower.nodeId : 0;
         }
         return mask;
+    }
+
+    /** Returns the shortest time within which a majority has replied. */
+    long getMajoritySilenceNs() {
+        long majorityReplyNs = followers.length == 0 ? state.getNowNs() : 0;
+        for (FollowerProgress follower : followers) {
+            int nodeCount = 1;
+            for (FollowerProgress other : followers) {
+                nodeCount += other.lastReplyNs >= follower.lastReplyNs ? 1 : 0;
+            }
+            if (nodeCount >= state.config.getMajority()) {
+                majorityReplyNs = Math.max(majorityReplyNs, follower.lastReplyNs);
+            }
+        }
+        return state.getNowNs() - majorityReplyNs;
     }
 
     private void advanceCommitIndex() {

@@ -26,7 +26,7 @@ final class LeadershipMonitor {
 
     void startTerm() {
         // The votes were a contact with a majority; followers count as active for one timeout after a contact.
-        quorumContactNs = state.getNowNs() + state.electionTimeoutNs;
+        quorumContactNs = state.getNowNs() + state.getElectionTimeoutNs();
         logHealthyNs = state.getNowNs();
         successor = null;
         mustStepDown = false;
@@ -39,7 +39,7 @@ final class LeadershipMonitor {
     void startTransfer(int successorId) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
-            transferDeadlineNs = state.getNowNs() + state.electionTimeoutNs;
+            transferDeadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
             isSuccessorNotified = false;
         }
     }
@@ -74,7 +74,7 @@ final class LeadershipMonitor {
                 outbox.sendStepDown(successor.nodeId, successor.nodeId);
             }
         }
-        if (nowNs - quorumContactNs > state.electionTimeoutNs / 2 || (mustStepDown && successor == null)) {
+        if (nowNs - quorumContactNs > state.getElectionTimeoutNs() / 2 || (mustStepDown && successor == null)) {
             stepDown();
         }
     }
@@ -86,7 +86,7 @@ final class LeadershipMonitor {
         lastDurableIndex = durableIndex;
         if (isSyncing && !replication.isLogFull()) {
             logHealthyNs = nowNs;
-        } else if (nowNs - logHealthyNs > ELECTION_TIMEOUTS_PER_STALL * state.electionTimeoutNs) {
+        } else if (nowNs - logHealthyNs > ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
             logHealthyNs = nowNs;
             startTransfer(RaftNode.NO_NODE);
         }

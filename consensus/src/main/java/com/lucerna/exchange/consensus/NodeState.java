@@ -11,8 +11,10 @@ final class NodeState {
     final RaftLog log;
     final RaftListener listener;
     final long incarnation;
-    final long electionTimeoutNs;
+    final ElectionTimeout electionTimeout;
     final long heartbeatIntervalNs;
+
+    private final long maxTimeStepNs;
 
     private final NanoClock clock;
     private long lastClockNs;
@@ -40,8 +42,9 @@ final class NodeState {
         this.listener = listener;
         this.clock = clock;
         this.incarnation = incarnation;
-        electionTimeoutNs = config.electionTimeout().toNanos();
-        heartbeatIntervalNs = electionTimeoutNs / HEARTBEATS_PER_ELECTION_TIMEOUT;
+        electionTimeout = new ElectionTimeout(config.electionTimeout().toNanos());
+        heartbeatIntervalNs = getElectionTimeoutNs() / HEARTBEATS_PER_ELECTION_TIMEOUT;
+        maxTimeStepNs = getElectionTimeoutNs() / 4;
         lastClockNs = clock.nanoTime();
         commitIndex = log.getBaseIndex();
         term = log.getCurrentTerm();
@@ -53,15 +56,24 @@ final class NodeState {
         }
     }
 
-    /** Advances time by at most a quarter timeout: a pause of this process is no evidence against its peers. */
+    /** Advances time by at most a quarter of the configured timeout: a pause of this process is no evidence against its peers. */
     void updateTime() {
         long clockNs = clock.nanoTime();
-        nowNs += Math.clamp(clockNs - lastClockNs, 0, electionTimeoutNs / 4);
+        nowNs += Math.clamp(clockNs - lastClockNs, 0, maxTimeStepNs);
         lastClockNs = clockNs;
     }
 
     long getNowNs() {
         return nowNs;
+    }
+
+    long getElectionTimeoutNs() {
+        return electionTimeout.getDurationNs();
+    }
+
+    /** Returns the time since the last contact with a leader, or 0 before the first. */
+    long getLeaderSilenceNs() {
+        return activeVoterMask == 0 ? 0 : nowNs - leaderContactNs;
     }
 
     RaftRole getRole() {
@@ -174,7 +186,7 @@ final class NodeState {
 
     /** The limit is below the election timeout, so that the first pre-vote after a leader's failure is granted. */
     boolean hasLiveLeader() {
-        return isLeader() || (isLeaderConnected && nowNs - leaderContactNs < electionTimeoutNs * 7 / 10);
+        return isLeader() || (isLeaderConnected && nowNs - leaderContactNs < getElectionTimeoutNs() * 7 / 10);
     }
 
     boolean hasLeaderWithMajorityExcluding(int nodeId) {
@@ -188,7 +200,7 @@ final class NodeState {
     /** Returns whether a majority without the failed nodes had a leader so recently that it should soon have the next. */
     boolean isLeaderExpected() {
         return isMajority(lastMajorityMask)
-                && nowNs - majorityContactNs < ELECTION_TIMEOUTS_PER_FAILOVER * electionTimeoutNs;
+                && nowNs - majorityContactNs < ELECTION_TIMEOUTS_PER_FAILOVER * getElectionTimeoutNs();
     }
 
     void advanceCommitIndex(long index) {

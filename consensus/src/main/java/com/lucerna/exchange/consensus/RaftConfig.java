@@ -9,7 +9,8 @@ import java.util.Set;
  * @param nodeId this node, in {@code [0, nodeCount)}
  * @param witnessIds every registered gateway shard
  * @param electionTimeout the silence after which the first follower starts a pre-vote. The heartbeat interval and the
- *     other election timers derive from it. It must be at least 5 round trips, a sync included
+ *     other election timers derive from it. It must be at least 5 round trips, a sync included. It grows
+ *     by itself while messages are often late
  * @param recoveryTimeout how long recovery waits for the other peers or the witnesses before a majority suffices
  * @param maxInFlightBytes the limit on entry bytes sent to one follower and not yet acknowledged
  */

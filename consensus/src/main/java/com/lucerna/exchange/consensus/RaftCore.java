@@ -191,6 +191,8 @@ public final class RaftCore implements RaftNode {
     public int poll() {
         state.updateTime();
         long previousCommitIndex = state.getCommitIndex();
+        state.electionTimeout.sampleSilence(
+                state.getNowNs(), state.isLeader() ? leader.getMajoritySilenceNs() : state.getLeaderSilenceNs());
         int workCount = outbox.poll() + recovery.poll();
         if (!state.isLeader()) {
             workCount += follower.poll() + election.poll();
@@ -240,6 +242,11 @@ public final class RaftCore implements RaftNode {
     @Override
     public boolean hasLiveLeader() {
         return state.hasLiveLeader();
+    }
+
+    @Override
+    public long getElectionTimeoutNs() {
+        return state.getElectionTimeoutNs();
     }
 
     @Override

@@ -60,6 +60,9 @@ public interface RaftNode {
     /** Returns whether this node leads, or has heard the leader within the election timeout. */
     boolean hasLiveLeader();
 
+    /** Returns the present election timeout, which exceeds the configured one while messages are often late. */
+    long getElectionTimeoutNs();
+
     /** Returns the index of the leader's TERM_START entry, or {@code Long.MAX_VALUE} if this node has appended none. */
     long getTermStartIndex();
 

@@ -101,7 +101,7 @@ final class Recovery {
     /** Asks whether a leader exists without raising any term, so that a restart never disturbs a working leader. */
     private void startProbeRound() {
         startRound(RecoveryState.REJOINING);
-        deadlineNs = state.getNowNs() + state.electionTimeoutNs;
+        deadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
         isRoundDeclined = state.hasLeaderWithMajorityExcluding(state.config.nodeId());
     }
 

@@ -54,6 +54,7 @@ public record OperatorReport(
             int leaderId,
             RecoveryState recovery,
             long electionCount,
+            long electionTimeoutMs,
             long baseIndex,
             long lastIndex,
             long durableIndex,

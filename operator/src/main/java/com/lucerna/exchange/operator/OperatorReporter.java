@@ -94,6 +94,7 @@ final class OperatorReporter {
                 raft.getLeaderId(),
                 raft.getRecoveryState(),
                 consensus.getElectionCount(),
+                TimeUnit.NANOSECONDS.toMillis(raft.getElectionTimeoutNs()),
                 log.getBaseIndex(),
                 log.getLastIndex(),
                 log.getDurableIndex(),
@@ -198,6 +199,10 @@ final class OperatorReporter {
                                 "elections",
                                 "Leaders seen by this process",
                                 r -> r.log().electionCount()),
+                        new Gauge(
+                                "election_timeout_ms",
+                                "Above the configured value while messages are often late",
+                                r -> r.log().electionTimeoutMs()),
                         new Gauge(
                                 "log_last_index",
                                 "Last appended index",

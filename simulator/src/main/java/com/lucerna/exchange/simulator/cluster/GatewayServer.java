@@ -79,6 +79,10 @@ public final class GatewayServer extends Server {
         return () -> kill().run();
     }
 
+    public boolean isDrained() {
+        return shards.stream().allMatch(GatewayShard::isDrained);
+    }
+
     @Override
     void releaseProgram() {
         shards.clear();

@@ -18,6 +18,7 @@ public abstract class Server {
     private int holdCount;
     private int pauseCount;
     private int stallCount;
+    private long meanCpuWaitMs;
 
     Server(Environment environment, String name, String ip) {
         this.environment = environment;
@@ -51,6 +52,7 @@ public abstract class Server {
         var newProcess = new SimulatedProcess(scheduler, environment.fabric(), host, this::onFailure);
         process = newProcess;
         newProcess.setPaused(pauseCount > 0);
+        newProcess.setMeanCpuWaitMs(meanCpuWaitMs);
         newProcess.runAtStart(() -> assembleProgram(newProcess));
     }
 
@@ -98,6 +100,19 @@ public abstract class Server {
             process.stallRandomThread(durationMs);
         }
         return beginStall();
+    }
+
+    /** Makes every thread wait for a CPU again and again, until the returned action runs. */
+    public final Runnable starveCpus(long meanWaitMs) {
+        addCpuWait(meanWaitMs);
+        return () -> addCpuWait(-meanWaitMs);
+    }
+
+    private void addCpuWait(long waitMs) {
+        meanCpuWaitMs += waitMs;
+        if (process != null) {
+            process.setMeanCpuWaitMs(meanCpuWaitMs);
+        }
     }
 
     /** Returns the action that ends a fault which delays threads. They resume at once unless another such fault lasts. */

@@ -19,6 +19,7 @@ public final class SimulatedProcess {
     private static final long IDLE_INTERVAL_NS = Scheduler.NANOS_PER_MILLI;
     private static final long MAX_BUSY_INTERVAL_NS = 120_000;
     private static final int SKIPPED_TURN_ODDS = 5;
+    private static final int CPU_WAIT_ODDS = 8;
 
     private static final class AgentThread {
         final Agent agent;
@@ -42,6 +43,7 @@ public final class SimulatedProcess {
     private long nextStepNs = Long.MAX_VALUE;
     private boolean isAlive = true;
     private boolean isPaused;
+    private long meanCpuWaitNs;
 
     /** {@code failureHandler} gets what an agent throws, after the process has ended. */
     public SimulatedProcess(Scheduler scheduler, NetworkFabric fabric, Host host, Consumer<Throwable> failureHandler) {
@@ -125,6 +127,11 @@ public final class SimulatedProcess {
                 scheduler.getNowNs() + durationMs * Scheduler.NANOS_PER_MILLI;
     }
 
+    /** Makes each thread wait for a CPU after some of its duty cycles; 0 ends that. */
+    public void setMeanCpuWaitMs(long waitMs) {
+        meanCpuWaitNs = waitMs * Scheduler.NANOS_PER_MILLI;
+    }
+
     /** Ends every stall and every wait for I/O, so that none outlasts the fault that caused it. */
     public void resumeThreads() {
         threads.forEach(thread -> thread.nextRunNs = 0);
@@ -195,8 +202,14 @@ public final class SimulatedProcess {
                 thread.agent.onStart();
             }
             isBusy |= thread.agent.doWork() > 0;
-            thread.nextRunNs = nowNs + thread.delayNs.getAsLong();
+            thread.nextRunNs = nowNs + thread.delayNs.getAsLong() + drawCpuWaitNs();
         }
         return isBusy;
+    }
+
+    private long drawCpuWaitNs() {
+        return meanCpuWaitNs == 0 || scheduler.getRandom().nextInt(CPU_WAIT_ODDS) != 0
+                ? 0
+                : (long) (meanCpuWaitNs * scheduler.getRandom().nextExponential());
     }
 }

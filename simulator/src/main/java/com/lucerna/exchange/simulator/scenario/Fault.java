@@ -32,6 +32,8 @@ public enum Fault {
     /** Splits the operators into two random sides. */
     CLUSTER_PARTITION(Target.CLUSTER),
 
+    /** Every thread of every operator keeps waiting for a CPU. */
+    CLUSTER_CPU_STARVATION(Target.CLUSTER),
     GATEWAY_KILL(Target.GATEWAY),
     GATEWAY_POWER_LOSS(Target.GATEWAY),
     GATEWAY_PAUSE(Target.GATEWAY),

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 public final class FaultInjector {
 
     private static final long MAX_THREAD_STALL_MS = 600;
+    private static final long MAX_MEAN_CPU_WAIT_MS = 200;
     private static final long MAX_BURST_BATCH_COUNT = 1_500;
     private static final long MAX_CLOCK_JUMP_MS = 86_400_000;
 
@@ -116,6 +117,12 @@ public final class FaultInjector {
                 Map<Boolean, List<Host>> sides =
                         cluster.listHosts().stream().collect(Collectors.partitioningBy(_ -> random.nextBoolean()));
                 yield blockRandomDirections(requireNonNull(sides.get(true)), requireNonNull(sides.get(false)));
+            }
+            case CLUSTER_CPU_STARVATION -> {
+                long meanWaitMs = scheduler.drawLogUniform(2, MAX_MEAN_CPU_WAIT_MS);
+                yield combineActions(cluster.getOperators().stream()
+                        .map(member -> member.starveCpus(meanWaitMs))
+                        .toList());
             }
             case GATEWAY_KILL -> gateway.kill();
             case GATEWAY_POWER_LOSS -> gateway.cutPower();

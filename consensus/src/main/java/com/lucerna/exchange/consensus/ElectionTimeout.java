@@ -1,0 +1,63 @@
+package com.lucerna.exchange.consensus;
+
+/**
+ * The election timeout of one node. It doubles while delays keep approaching it, as on starved CPUs, and halves once
+ * they have ended. A delay counts only when it is over and only if it repeats, so an isolated failover runs on the
+ * configured timeout.
+ */
+final class ElectionTimeout {
+    private static final int MAX_FACTOR = 16;
+    private static final int DELAYS_PER_DOUBLING = 3;
+    /** The time within which those delays must occur, in present timeouts. */
+    private static final int DELAY_WINDOW_TIMEOUTS = 20;
+    /** The time without a delay after which the timeout halves, in configured timeouts. */
+    private static final int HALVING_INTERVAL_TIMEOUTS = 50;
+
+    private final long configuredNs;
+    private long timeoutNs;
+    private long lastSilenceNs;
+    private int delayCount;
+    private long firstDelayNs;
+    private long halvingDeadlineNs;
+
+    ElectionTimeout(long configuredNs) {
+        this.configuredNs = configuredNs;
+        timeoutNs = configuredNs;
+    }
+
+    long getDurationNs() {
+        return timeoutNs;
+    }
+
+    /** Takes the time since the last contact with the leader or, on the leader, with a majority. */
+    void sampleSilence(long nowNs, long silenceNs) {
+        if (silenceNs < lastSilenceNs && lastSilenceNs > timeoutNs / 2) {
+            recordDelay(nowNs);
+        }
+        lastSilenceNs = silenceNs;
+        if (silenceNs > timeoutNs / 4) {
+            // It would be a delay under the halved timeout.
+            postponeHalving(nowNs);
+        } else if (timeoutNs > configuredNs && nowNs >= halvingDeadlineNs) {
+            timeoutNs /= 2;
+            postponeHalving(nowNs);
+        }
+    }
+
+    /** Records a silence of over half the timeout that has ended, or an election that produced no leader. */
+    void recordDelay(long nowNs) {
+        postponeHalving(nowNs);
+        if (delayCount == 0 || nowNs - firstDelayNs > DELAY_WINDOW_TIMEOUTS * timeoutNs) {
+            delayCount = 0;
+            firstDelayNs = nowNs;
+        }
+        if (++delayCount == DELAYS_PER_DOUBLING) {
+            delayCount = 0;
+            timeoutNs = Math.min(2 * timeoutNs, MAX_FACTOR * configuredNs);
+        }
+    }
+
+    private void postponeHalving(long nowNs) {
+        halvingDeadlineNs = nowNs + HALVING_INTERVAL_TIMEOUTS * configuredNs;
+    }
+}
