@@ -4,6 +4,7 @@ import static com.lucerna.exchange.client.WireFields.checkClientOrderId;
 import static com.lucerna.exchange.client.WireFields.checkMarketId;
 
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
@@ -18,6 +19,7 @@ import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
+import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** A reusable batch of commands. They execute in the order added, and each gets its own result. */
@@ -126,6 +128,15 @@ public final class Commands {
     /** Returns the encoded commands, to which a caller may append messages of its own. */
     public MessageListWriter getList() {
         return list;
+    }
+
+    Commands copyBatch() {
+        var copy = new Commands();
+        DirectBuffer buffer = list.getBuffer();
+        for (int offset = 0; offset < list.getLength(); offset = MessageList.getNextItemOffset(buffer, offset)) {
+            copy.list.append(buffer, offset + MessageList.LENGTH_BYTES, MessageList.getMessageLength(buffer, offset));
+        }
+        return copy;
     }
 
     void checkFrameLimits() {

@@ -36,9 +36,10 @@ public final class DeploymentClients {
                 SystemEpochClock.INSTANCE);
     }
 
-    /** Logs in with a derived key; {@link Limits#ADMIN_KEY_ID} is the administrator's. */
+    /** Logs in with a derived key and with resubmission; {@link Limits#ADMIN_KEY_ID} is the administrator's. */
     public static ExchangeClient connectClient(Deployment deployment, int keyId, int slot) {
         var options = SessionOptions.createDefault(listGateways(deployment, keyId), deriveApiKey(deployment, keyId));
-        return ExchangeClient.connect(options.withSlot(slot), deployment.getAuthorityCertificateFile());
+        return ExchangeClient.connect(options.withSlot(slot), deployment.getAuthorityCertificateFile())
+                .enableResubmission();
     }
 }

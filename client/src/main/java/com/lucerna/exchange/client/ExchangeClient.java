@@ -1,8 +1,10 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,33 +15,48 @@ import java.util.function.Function;
 /**
  * A thread-safe, blocking client with one session and its own thread. Calls throw {@link ExchangeException} when they
  * end without a result. Listeners run on the client's thread, and must not call the blocking methods.
+ *
+ * <p>Within the client's timeout, a command waits for its final outcome and a refused read is repeated. The futures of
+ * {@link #submit} and {@link #callAsync} report the first answer instead.
  */
 public final class ExchangeClient implements AutoCloseable {
-    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(10);
+    /** Twice the default request lifetime, after which a request cannot execute any more. */
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
     private final SessionThread thread;
     private final AsyncSession session;
+    private final Duration timeout;
+    private volatile boolean isResubmissionEnabled;
 
-    private ExchangeClient(SessionThread thread, AsyncSession session) {
+    private ExchangeClient(SessionThread thread, AsyncSession session, Duration timeout) {
         this.thread = thread;
         this.session = session;
+        this.timeout = timeout;
     }
 
     /** Logs in at a gateway whose certificate is signed by the authority in {@code authorityFile}. */
     public static ExchangeClient connect(SessionOptions options, Path authorityFile) {
-        return connect(options, authorityFile, new SessionListener() {}, LOGIN_TIMEOUT);
+        return connect(options, authorityFile, new SessionListener() {}, DEFAULT_TIMEOUT);
     }
 
-    /** As {@link #connect(SessionOptions, Path)}, with a listener for connection and stream events. */
+    /**
+     * As {@link #connect(SessionOptions, Path)}, with a listener for connection and stream events, and a timeout for the
+     * login and for each blocking call.
+     */
     public static ExchangeClient connect(
-            SessionOptions options, Path authorityFile, SessionListener listener, Duration loginTimeout) {
-        var thread = new SessionThread("client", authorityFile);
+            SessionOptions options, Path authorityFile, SessionListener listener, Duration timeout) {
+        return connect(new SessionThread("client", authorityFile), options, listener, timeout);
+    }
+
+    static ExchangeClient connect(
+            SessionThread thread, SessionOptions options, SessionListener listener, Duration timeout) {
         var client = new ExchangeClient(
                 thread,
                 awaitResult(thread.submitTask(
-                        group -> CompletableFuture.completedFuture(new AsyncSession(group, options, listener)))));
+                        group -> CompletableFuture.completedFuture(new AsyncSession(group, options, listener)))),
+                timeout);
         try {
-            client.waitForLogin(loginTimeout);
+            client.waitForLogin();
             return client;
         } catch (RuntimeException exception) {
             client.close();
@@ -47,7 +64,7 @@ public final class ExchangeClient implements AutoCloseable {
         }
     }
 
-    private void waitForLogin(Duration timeout) {
+    private void waitForLogin() {
         int timedOut = -1;
         int accountId = awaitResult(callAsync(AsyncSession::getFirstLogin)
                 .completeOnTimeout(timedOut, timeout.toMillis(), TimeUnit.MILLISECONDS));
@@ -56,6 +73,15 @@ public final class ExchangeClient implements AutoCloseable {
             throw new ExchangeException.SessionFailed(
                     "no login within timeoutMs=" + timeout.toMillis() + ": " + reason);
         }
+    }
+
+    /**
+     * Makes blocking calls submit a refused or expired command again until the timeout. That is off by default, because a
+     * resubmitted order can execute after a cancellation that another thread sent later.
+     */
+    public ExchangeClient enableResubmission() {
+        isResubmissionEnabled = true;
+        return this;
     }
 
     /** Runs {@code action} on the client's thread, which gives access to everything that the session can do. */
@@ -68,6 +94,27 @@ public final class ExchangeClient implements AutoCloseable {
         return awaitResult(callAsync(action));
     }
 
+    /** As {@link #call}, for an action that only reads. It is repeated while it is refused, until the timeout. */
+    public <T> T read(Function<AsyncSession, CompletableFuture<T>> query) {
+        var deadline = new CallDeadline(timeout);
+        while (true) {
+            try {
+                return call(query);
+            } catch (ExchangeException.Refused refusal) {
+                if (!awaitRetry(deadline, refusal)) {
+                    throw refusal;
+                }
+            }
+        }
+    }
+
+    private boolean awaitRetry(CallDeadline deadline, ExchangeException.Refused refusal) {
+        return !thread.isClosed()
+                && !call(async ->
+                        CompletableFuture.completedFuture(async.getSession().isClosed()))
+                && deadline.awaitRetry(refusal);
+    }
+
     /** Submits a batch without waiting, and returns the future of each command's result. */
     public List<CompletableFuture<CommandResult>> submit(Commands commands) {
         return call(async -> CompletableFuture.completedFuture(async.submit(commands)));
@@ -76,10 +123,42 @@ public final class ExchangeClient implements AutoCloseable {
     /** Executes one command. */
     public CommandResult execute(Commands command) {
         if (command.getCount() != 1) {
-            throw new IllegalArgumentException(
-                    "commandCount=" + command.getCount() + " is not 1; use submit for a batch");
+            throw new IllegalArgumentException("commandCount=" + command.getCount() + " is not 1; use executeBatch");
         }
-        return call(async -> async.submit(command).getFirst());
+        return executeBatch(command).getFirst();
+    }
+
+    /**
+     * Executes a batch, and clears {@code commands}. It throws the failure of the first command that has no result,
+     * although others may have executed. A batch is resubmitted only if each of its commands was refused or has expired.
+     */
+    public List<CommandResult> executeBatch(Commands commands) {
+        var deadline = new CallDeadline(timeout);
+        try {
+            while (true) {
+                List<CommandResult> results = new ArrayList<>();
+                List<ExchangeException> failures = new ArrayList<>();
+                for (CompletableFuture<CommandResult> outcome : submit(commands.copyBatch())) {
+                    try {
+                        results.add(deadline.awaitFinalResult(outcome));
+                    } catch (ExchangeException failure) {
+                        failures.add(failure);
+                    }
+                }
+                boolean mayResubmit = isResubmissionEnabled
+                        && results.stream().allMatch(result -> result.code() == ResultCode.EXPIRED)
+                        && failures.stream().allMatch(ExchangeException.Refused.class::isInstance);
+                if (failures.isEmpty()) {
+                    if (!mayResubmit || deadline.hasPassed()) {
+                        return results;
+                    }
+                } else if (!mayResubmit || !awaitRetry(deadline, (ExchangeException.Refused) failures.getFirst())) {
+                    throw failures.getFirst();
+                }
+            }
+        } finally {
+            commands.getList().clear();
+        }
     }
 
     public CommandResult placeOrder(OrderRequest order) {
@@ -99,24 +178,24 @@ public final class ExchangeClient implements AutoCloseable {
     }
 
     public AccountState getAccount() {
-        return call(AsyncSession::readAccount);
+        return read(AsyncSession::readAccount);
     }
 
     /** Returns the account's open orders in a market, or in all markets for {@code marketId} 0. */
     public List<OrderState> getOpenOrders(int marketId) {
-        return call(async -> async.readOpenOrders(marketId));
+        return read(async -> async.readOpenOrders(marketId));
     }
 
     public List<MarketState> getMarkets() {
-        return call(AsyncSession::readMarkets);
+        return read(AsyncSession::readMarkets);
     }
 
     public Depth getDepth(int marketId, int levelCount) {
-        return call(async -> async.readDepth(marketId, levelCount));
+        return read(async -> async.readDepth(marketId, levelCount));
     }
 
     public ExchangeStatistics getStatistics() {
-        return call(AsyncSession::readStatistics);
+        return read(AsyncSession::readStatistics);
     }
 
     /** Subscribes the listener given at {@code connect} to a stream, from its next event. */

@@ -25,8 +25,11 @@ final class FreePorts {
         return new SecureRandom()
                 .ints(RANGE_COUNT, 0, RANGE_COUNT)
                 .map(index -> FIRST_PORT + index * RANGE_LENGTH)
-                .filter(first -> IntStream.range(first, first + RANGE_LENGTH).allMatch(FreePorts::isFree))
+                // The reservation comes first, because a probe can take the port of another deployment's starting
+                // server.
                 .filter(first -> reservePort(first + RANGE_LENGTH - 1))
+                .filter(first ->
+                        IntStream.range(first, first + RANGE_LENGTH - 1).allMatch(FreePorts::isFree))
                 .findFirst()
                 .orElseThrow(() -> new UserInputException("no " + RANGE_LENGTH + " consecutive ports are free"));
     }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class EpollNetworkTest {
+    private static final List<Socket> PORT_RESERVATIONS = new ArrayList<>();
     private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
     private static final PeerIdentity OPERATOR = new PeerIdentity(Role.OPERATOR, 7, 2);
     private static final PeerIdentity GATEWAY = new PeerIdentity(Role.GATEWAY, 0, 1);
@@ -254,9 +255,14 @@ class EpollNetworkTest {
         }
     }
 
+    /** The port stays bound without listening, which admits the test's listener and keeps the kernel from reusing it. */
     static InetSocketAddress findFreeAddress() {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
+        try {
+            var reservation = new Socket();
+            PORT_RESERVATIONS.add(reservation);
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            return new InetSocketAddress(InetAddress.getLoopbackAddress(), reservation.getLocalPort());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

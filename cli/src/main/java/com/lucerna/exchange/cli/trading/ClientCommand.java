@@ -47,7 +47,7 @@ abstract class ClientCommand implements Callable<Integer> {
                         DeploymentClients.listGateways(deployment, getKeyId()), loadApiKey(deployment))
                 .withSlot(FIRST_SLOT + (int) (ProcessHandle.current().pid() % SLOT_COUNT));
         try (var client = ExchangeClient.connect(options, deployment.getAuthorityCertificateFile())) {
-            return runCommand(client);
+            return runCommand(client.enableResubmission());
         } catch (ExchangeException.Refused refusal) {
             return reportFailure(refusal.getMessage() + "; nothing took effect", EXIT_REFUSED);
         } catch (ExchangeException.OutcomeUnknown unknown) {

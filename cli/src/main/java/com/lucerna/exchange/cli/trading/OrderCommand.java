@@ -44,7 +44,7 @@ public final class OrderCommand implements Subcommand {
 
         @Override
         int runCommand(ExchangeClient client) {
-            OrderState order = client.call(session -> session.readOrder(orderId, ""))
+            OrderState order = client.read(session -> session.readOrder(orderId, ""))
                     .orElseThrow(() ->
                             new UserInputException("orderId=" + orderId + " is not an open order of this account"));
             MarketParameters market = MarketDirectory.read(client).getMarket(order.marketId());

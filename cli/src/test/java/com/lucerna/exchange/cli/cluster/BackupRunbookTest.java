@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.client.Commands;
-import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
@@ -16,8 +15,6 @@ import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.fault.ProcessFaults;
 import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.protocol.sbe.Side;
-import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The runbooks for procedures that start from a backup. */
@@ -29,8 +26,7 @@ final class BackupRunbookTest extends RunbookFixture {
         try (ExchangeClient buyer = exchange.start().connectNewTrader();
                 ExchangeClient seller = exchange.connectNewTrader()) {
             buyer.placeOrder(createOrder(Side.BUY));
-            // The fill's outcome may be unknown for a moment if the divergent operator leads.
-            var _ = seller.submit(new Commands().placeOrder(createOrder(Side.SELL)));
+            seller.placeOrder(createOrder(Side.SELL));
             waitForCheckpoint(registry.getStatus().latestEpoch() + 3);
         }
         runbooks.setVariable("NODE", divergent.getName()).setVariable("PEER", "operator-1-0");
@@ -44,8 +40,10 @@ final class BackupRunbookTest extends RunbookFixture {
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
             waitForCheckpoint(registry.getStatus().latestEpoch() + 2);
             Node leader = cluster.waitForLeader();
-            assertThatThrownBy(() -> trader.placeOrder(
-                            createOrder(Side.BUY).setClientOrderId(CrashingOperator.FATAL_CLIENT_ORDER_ID)))
+            Commands fatalOrder = new Commands()
+                    .placeOrder(createOrder(Side.BUY).setClientOrderId(CrashingOperator.FATAL_CLIENT_ORDER_ID));
+            assertThatThrownBy(() ->
+                            trader.call(session -> session.submit(fatalOrder).getFirst()))
                     .isInstanceOf(ExchangeException.OutcomeUnknown.class);
             Waits.waitUntil(
                     "a majority has crashed",
@@ -76,18 +74,14 @@ final class BackupRunbookTest extends RunbookFixture {
         Node.listGateways(exchange.getDeployment()).forEach(cluster::killNode);
 
         runbooks.runBlock("Backup and restore", 1);
-        try (ExchangeClient trader = DeploymentClients.connectClient(exchange.getDeployment(), keyId, 0)) {
+        try (ExchangeClient trader = exchange.connectClient(keyId)) {
             waitForOpenOrder(trader, "kept");
         }
     }
 
     private static void waitForOpenOrder(ExchangeClient trader, String clientOrderId) {
-        List<OrderState> orders = Waits.waitForValue(
-                "a read is answered",
-                TIMEOUT,
-                () -> trader.callAsync(session -> session.readOpenOrders(MARKET_ID))
-                        .handle((reply, _) -> Optional.ofNullable(reply))
-                        .join());
-        assertThat(orders).extracting(OrderState::clientOrderId).containsExactly(clientOrderId);
+        assertThat(trader.getOpenOrders(MARKET_ID))
+                .extracting(OrderState::clientOrderId)
+                .containsExactly(clientOrderId);
     }
 }

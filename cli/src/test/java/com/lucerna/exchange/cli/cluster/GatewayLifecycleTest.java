@@ -19,7 +19,8 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -34,6 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Stops and kills real gateway processes under their clients. Gateway 1 relays the public feeds. */
 class GatewayLifecycleTest {
+    /** Bound without listening, which admits the relay and keeps the kernel from reusing the port during a restart. */
+    private static final Socket RELAY_PORT_RESERVATION = new Socket();
+
     private static TestExchange exchange;
     private static LocalCluster cluster;
     private static Deployment deployment;
@@ -43,19 +47,20 @@ class GatewayLifecycleTest {
         exchange = new TestExchange(directory.resolve("exchange"), 600_000);
         cluster = exchange.getCluster();
         deployment = exchange.getDeployment();
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Files.writeString(
-                    deployment.getSettingsFile(),
-                    "\n[gateway]\nrelays = [{ gateway = 1, port = %d }]\n".formatted(socket.getLocalPort()),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.APPEND);
-        }
+        RELAY_PORT_RESERVATION.setReuseAddress(true);
+        RELAY_PORT_RESERVATION.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        Files.writeString(
+                deployment.getSettingsFile(),
+                "\n[gateway]\nrelays = [{ gateway = 1, port = %d }]\n".formatted(RELAY_PORT_RESERVATION.getLocalPort()),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
         exchange.start();
     }
 
     @AfterAll
-    static void stopExchange() {
+    static void stopExchange() throws IOException {
         exchange.close();
+        RELAY_PORT_RESERVATION.close();
     }
 
     /** Opens a second session of the account of {@code trader}, on the first {@code gatewayCount} gateways. */
@@ -63,8 +68,7 @@ class GatewayLifecycleTest {
         var options = SessionOptions.createDefault(
                 DeploymentClients.listGateways(deployment, 0).subList(0, gatewayCount),
                 DeploymentClients.deriveApiKey(deployment, trader.getAccount().accountId()));
-        return ExchangeClient.connect(
-                options.withSlot(1).withCancelOnDisconnect(true), deployment.getAuthorityCertificateFile());
+        return exchange.connectClient(options.withSlot(1).withCancelOnDisconnect(true));
     }
 
     private static long placeOrder(ExchangeClient client, Side side, long priceTicks) {

@@ -28,8 +28,7 @@ final class KeyRunbookTest extends RunbookFixture {
             int keyId = trader.getAccount().accountId();
             runbooks.setVariable("KEY", keyId).setVariable("ACCOUNT", keyId).setVariable("NEW_KEY", keyId + 1);
             assertThat(runbooks.runBlock("Leaked key", 0)).contains("cancelled 1 orders");
-            assertThatThrownBy(() -> DeploymentClients.connectClient(exchange.getDeployment(), keyId, 1))
-                    .hasMessageContaining("UNKNOWN_KEY");
+            assertThatThrownBy(() -> exchange.connectClient(keyId)).hasMessageContaining("UNKNOWN_KEY");
         }
 
         var upgrade = new Upgrade(cluster);
@@ -80,7 +79,7 @@ final class KeyRunbookTest extends RunbookFixture {
         Deployment deployment = exchange.getDeployment();
         var options = SessionOptions.createDefault(DeploymentClients.listGateways(deployment, 0), key)
                 .withSlot(1);
-        try (var client = ExchangeClient.connect(options, deployment.getAuthorityCertificateFile())) {
+        try (var client = exchange.connectClient(options)) {
             return client.getOpenOrders(MARKET_ID);
         }
     }

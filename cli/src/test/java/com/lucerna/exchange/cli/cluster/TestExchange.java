@@ -8,6 +8,8 @@ import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.Scope;
+import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -52,7 +54,7 @@ public final class TestExchange implements AutoCloseable {
                 .setMarket(createMarket())
                 .setAccount(oracleId, MAX_OPEN_ORDERS, 0)
                 .issueKey(oracleId, oracleId, Set.of(Scope.ORACLE)));
-        try (ExchangeClient oracle = DeploymentClients.connectClient(getDeployment(), oracleId, 0)) {
+        try (ExchangeClient oracle = connectClient(oracleId)) {
             Commands report = new Commands().reportPrices(new int[] {MARKET_ID}, new long[] {PRICE_TICKS});
             assertThat(oracle.execute(report).code()).isEqualTo(ResultCode.OK);
         }
@@ -68,14 +70,32 @@ public final class TestExchange implements AutoCloseable {
         HttpRegistry.createClient(getDeployment())
                 .fundAccounts(FundingRequest.createFaucetRequest(
                         accountId, List.of(new Grant(accountId, 0, 10 * MILLION * MILLION))));
-        ExchangeClient client = DeploymentClients.connectClient(getDeployment(), accountId, 0);
+        ExchangeClient client = connectClient(accountId);
         Waits.waitUntil(
                 "the deposit is credited", TIMEOUT, () -> client.getAccount().cash() > 0);
         return client;
     }
 
+    /** Logs in with a derived key. */
+    public ExchangeClient connectClient(int keyId) {
+        return connectClient(createOptions(keyId));
+    }
+
+    /** Returns a client whose blocking calls outlast any slow moment of the machine. */
+    public ExchangeClient connectClient(SessionOptions options) {
+        return ExchangeClient.connect(
+                        options, getDeployment().getAuthorityCertificateFile(), new SessionListener() {}, TIMEOUT)
+                .enableResubmission();
+    }
+
+    private SessionOptions createOptions(int keyId) {
+        return SessionOptions.createDefault(
+                DeploymentClients.listGateways(getDeployment(), keyId),
+                DeploymentClients.deriveApiKey(getDeployment(), keyId));
+    }
+
     public void administer(AdminCommands commands) {
-        try (ExchangeClient administrator = DeploymentClients.connectClient(getDeployment(), Limits.ADMIN_KEY_ID, 0)) {
+        try (ExchangeClient administrator = connectClient(Limits.ADMIN_KEY_ID)) {
             assertThat(administrator
                             .administer(commands, DeploymentClients.createAdminSigner(getDeployment()))
                             .code())

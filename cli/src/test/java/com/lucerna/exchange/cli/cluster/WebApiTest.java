@@ -158,12 +158,12 @@ final class WebApiTest {
     void listsNoMoreOrdersThanItCanHoldInMemory() throws Exception {
         ApiKey key = createKey();
         exchange.administer(new AdminCommands().setAccount(key.keyId(), 20_000, 1_000_000));
-        try (ExchangeClient trader = DeploymentClients.connectClient(exchange.getDeployment(), key.keyId(), 0)) {
+        try (ExchangeClient trader = exchange.connectClient(key.keyId())) {
             var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS - 1, 1);
             for (int frame = 0; frame < 50; frame++) {
                 var commands = new Commands();
                 IntStream.range(0, 200).forEach(_ -> commands.placeOrder(order));
-                trader.submit(commands).getLast().join();
+                trader.executeBatch(commands);
             }
             assertThat(JsonMapper.shared()
                             .readTree(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.cli.cluster.TestExchange;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.Commands;
-import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Scope;
@@ -58,8 +57,7 @@ class LiquidationDeterminismTest {
             waitUntilAllReproduce(trading);
             trading.cluster.killNode(restored);
             trading.exchange.waitUntilRecovered();
-            try (ExchangeClient oracle =
-                    DeploymentClients.connectClient(trading.exchange.getDeployment(), ORACLE_ID, 0)) {
+            try (ExchangeClient oracle = trading.exchange.connectClient(ORACLE_ID)) {
                 assertThat(oracle.execute(new Commands()
                                         .reportPrices(
                                                 new int[] {TestExchange.MARKET_ID}, new long[] {CRASH_PRICE_TICKS}))
@@ -94,7 +92,7 @@ class LiquidationDeterminismTest {
         waitUntilAllReproduce(trading);
         placeOrder(trading.seller, Side.SELL, TestExchange.PRICE_TICKS, ACCOUNT_COUNT * POSITION_LOTS);
         accountIds.parallelStream().forEach(id -> {
-            try (ExchangeClient client = DeploymentClients.connectClient(trading.exchange.getDeployment(), id, 0)) {
+            try (ExchangeClient client = trading.exchange.connectClient(id)) {
                 placeOrder(client, Side.BUY, TestExchange.PRICE_TICKS, POSITION_LOTS);
             }
         });

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.cli.cluster.TestExchange;
-import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
@@ -132,8 +131,8 @@ class SnapshotRecoveryTest {
                 .contains("LOST", "Nothing was changed");
         trading.runCommand("restore", survivor.getName(), "--accept-loss").expectSuccess();
         trading.exchange.waitUntilRecovered();
-        trading.buyer = DeploymentClients.connectClient(trading.exchange.getDeployment(), buyerId, 0);
-        trading.seller = DeploymentClients.connectClient(trading.exchange.getDeployment(), sellerId, 0);
+        trading.buyer = trading.exchange.connectClient(buyerId);
+        trading.seller = trading.exchange.connectClient(sellerId);
         trading.tradeUntilRegistered();
     }
 }

@@ -3,9 +3,7 @@ package com.lucerna.exchange.cli.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.cli.cluster.TestExchange;
-import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.ExchangeClient;
-import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -20,7 +18,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 
 /** A {@link TestExchange} with short epochs and small log segments, and two traders who trade with each other. */
@@ -102,24 +99,7 @@ final class TradingExchange implements AutoCloseable {
         return cluster.getStatusClient().readStatus(operator).map(status -> OperatorReport.fromJson(status.toString()));
     }
 
-    /** Repeats an order that was refused, which never takes effect, and waits out an unknown outcome. */
     static void placeOrder(ExchangeClient client, OrderRequest order) {
-        Waits.waitUntil("an order is accepted", TestExchange.TIMEOUT, () -> {
-            try {
-                return isAccepted(() -> client.placeOrder(order));
-            } catch (ExchangeException.OutcomeUnknown unknown) {
-                return isAccepted(() -> ExchangeClient.awaitResult(unknown.getFinalOutcome()));
-            }
-        });
-    }
-
-    private static boolean isAccepted(Supplier<CommandResult> outcome) {
-        try {
-            CommandResult result = outcome.get();
-            assertThat(result.code()).isIn(ResultCode.OK, ResultCode.EXPIRED);
-            return result.isOk();
-        } catch (ExchangeException.Refused _) {
-            return false;
-        }
+        assertThat(client.placeOrder(order).code()).isEqualTo(ResultCode.OK);
     }
 }

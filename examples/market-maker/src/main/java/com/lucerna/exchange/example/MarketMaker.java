@@ -15,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Quotes both sides of one market around its mark price, and leans against its position. */
 public final class MarketMaker {
@@ -53,7 +52,7 @@ public final class MarketMaker {
 
     /** Replaces the account's orders in the market, in one batch. */
     public static void replaceQuotes(ExchangeClient client, int marketId) {
-        long markTicks = client.call(
+        long markTicks = client.read(
                         session -> session.read(Queries.encodeMarketsQuery(marketId), MarketState::decodeList))
                 .getFirst()
                 .markPriceTicks();
@@ -73,8 +72,7 @@ public final class MarketMaker {
             batch.placeOrder(order.setLimit(marketId, Side.SELL, centerTicks + halfSpreadTicks, QUOTE_LOTS)
                     .setPostOnly(true));
         }
-        for (CompletableFuture<CommandResult> future : client.submit(batch)) {
-            CommandResult result = ExchangeClient.awaitResult(future);
+        for (CommandResult result : client.executeBatch(batch)) {
             if (!result.isOk()) {
                 System.err.println("rejected: " + result.code());
             }

@@ -1,0 +1,196 @@
+package com.lucerna.exchange.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.HelloEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
+import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Blocking calls against a scripted gateway that answers late or refuses. */
+@Timeout(60)
+final class ExchangeClientTest {
+    private final ScriptedNetwork network = new ScriptedNetwork();
+    private final SessionThread thread = new SessionThread("test", _ -> network);
+    private ExchangeClient client;
+
+    @BeforeEach
+    void logIn() {
+        var options = SessionOptions.createDefault(
+                        List.of(InetSocketAddress.createUnresolved("a", 1)), new ApiKey(7, "secret"))
+                .withTimeouts(60_000, 60_000, 60_000);
+        CompletableFuture<ExchangeClient> login = startCall(
+                () -> ExchangeClient.connect(thread, options, new SessionListener() {}, Duration.ofSeconds(60)));
+        waitUntil(() -> !network.links.isEmpty());
+        runOnLink(link -> {
+            link.deliver(new HelloEncoder(), _ -> {});
+            link.deliver(
+                    new LoginReplyEncoder(),
+                    reply -> reply.status(LoginStatus.ACCEPTED).windowSize(16));
+        });
+        client = login.join();
+    }
+
+    @AfterEach
+    void closeClient() {
+        client.close();
+    }
+
+    @Test
+    void returnsTheResultThatFollowsAnUnknownOutcome() {
+        CompletableFuture<CommandResult> call = startCall(() -> client.cancelOrder(5));
+        long sequence = takeRequests().firstSequence();
+        reportUnknown(sequence);
+        sendResult(sequence, ResultCode.OK);
+        assertThat(call.join().code()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void keepsTheOutcomeUnknownIfTheSessionEndsFirst() {
+        CompletableFuture<CommandResult> call =
+                startCall(() -> client.enableResubmission().cancelOrder(5));
+        reportUnknown(takeRequests().firstSequence());
+        client.close();
+        assertThatThrownBy(call::join).hasCauseInstanceOf(ExchangeException.OutcomeUnknown.class);
+    }
+
+    @Test
+    void throwsAnUnknownOutcomeAndRepeatsNothingAfterTheDeadline() {
+        var unknown = new ExchangeException.OutcomeUnknown(1, new CompletableFuture<>());
+        var deadline = new CallDeadline(Duration.ZERO);
+        assertThatThrownBy(() -> deadline.awaitFinalResult(CompletableFuture.failedFuture(unknown)))
+                .isSameAs(unknown);
+        assertThat(unknown.getFinalOutcome()).isNotDone();
+        assertThat(deadline.awaitRetry(new ExchangeException.Refused(Refusal.NO_MAJORITY, 0)))
+                .isFalse();
+    }
+
+    @Test
+    void throwsARefusalByDefault() {
+        CompletableFuture<CommandResult> call = startCall(() -> client.cancelOrder(5));
+        sendRefusal(takeRequests().firstSequence());
+        assertThatThrownBy(call::join).hasCauseInstanceOf(ExchangeException.Refused.class);
+    }
+
+    @Test
+    void resubmitsARefusedAndAnExpiredCommandUnderNewNumbers() {
+        CompletableFuture<CommandResult> call =
+                startCall(() -> client.enableResubmission().cancelOrder(5));
+        RequestsDecoder first = takeRequests();
+        sendRefusal(first.firstSequence());
+        sendResult(takeRequests().firstSequence(), ResultCode.EXPIRED);
+        RequestsDecoder third = takeRequests();
+        sendResult(third.firstSequence(), ResultCode.OK);
+
+        assertThat(call.join().sequence()).isEqualTo(first.firstSequence() + 2);
+        assertThat(copyCommands(third)).isNotEmpty().isEqualTo(copyCommands(first));
+    }
+
+    @Test
+    void neverResubmitsABatchOfWhichAPartHasExecuted() {
+        CompletableFuture<List<CommandResult>> call = startCall(() -> client.enableResubmission()
+                .executeBatch(new Commands().cancelOrder(5).cancelOrder(6)));
+        long sequence = takeRequests().firstSequence();
+        sendRefusal(sequence);
+        sendResult(sequence + 1, ResultCode.OK);
+        assertThatThrownBy(call::join).hasCauseInstanceOf(ExchangeException.Refused.class);
+    }
+
+    @Test
+    void repeatsARefusedRead() {
+        byte[] query = Queries.encodeAccountQuery();
+        CompletableFuture<String> call =
+                startCall(() -> client.read(session -> session.read(query, (_, _) -> "reply")));
+        long refusedId = takeReadId();
+        runOnLink(link -> link.deliver(
+                new ReadRefusedEncoder(), refused -> refused.readId(refusedId).reason(RefusalReason.NO_MAJORITY)));
+        long repeatedId = takeReadId();
+        runOnLink(link -> link.deliver(
+                new ReadReplyEncoder(), reply -> reply.readId(repeatedId).putReply(query, 0, query.length)));
+        assertThat(call.join()).isEqualTo("reply");
+    }
+
+    private static <T> CompletableFuture<T> startCall(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(
+                call, task -> Thread.ofPlatform().daemon().start(task));
+    }
+
+    private static byte[] copyCommands(RequestsDecoder requests) {
+        byte[] commands = new byte[requests.commandsLength()];
+        requests.getCommands(commands, 0, commands.length);
+        return commands;
+    }
+
+    private void reportUnknown(long sequence) {
+        runOnLink(link -> link.deliver(
+                new OutcomeUnknownEncoder(),
+                unknown -> unknown.firstSequence(sequence).count(1)));
+    }
+
+    private void sendResult(long sequence, ResultCode code) {
+        runOnLink(link -> link.deliver(
+                new ResultEncoder(), result -> result.sequence(sequence).code(code)));
+    }
+
+    private void sendRefusal(long sequence) {
+        runOnLink(link -> link.deliver(
+                new RefusedEncoder(),
+                refused -> refused.firstSequence(sequence).count(1).reason(RefusalReason.NO_MAJORITY)));
+    }
+
+    private RequestsDecoder takeRequests() {
+        return Messages.wrapDecoder(new RequestsDecoder(), takeFrame(RequestsDecoder.TEMPLATE_ID), 0);
+    }
+
+    private long takeReadId() {
+        return Messages.wrapDecoder(new ReadDecoder(), takeFrame(ReadDecoder.TEMPLATE_ID), 0)
+                .readId();
+    }
+
+    private DirectBuffer takeFrame(int templateId) {
+        List<DirectBuffer> frames = new ArrayList<>();
+        waitUntil(() -> frames.addAll(network.links.getLast().takeFrames(templateId)));
+        assertThat(frames).hasSize(1);
+        return frames.getFirst();
+    }
+
+    private void runOnLink(Consumer<ScriptedLink> action) {
+        waitUntil(() -> {
+            action.accept(network.links.getLast());
+            network.poll();
+            return true;
+        });
+    }
+
+    /** Evaluates {@code condition} on the session thread. */
+    private void waitUntil(Supplier<Boolean> condition) {
+        while (!thread.submitTask(_ -> CompletableFuture.completedFuture(condition.get()))
+                .join()) {
+            assertThat(Thread.currentThread().isInterrupted()).isFalse();
+        }
+    }
+}
