@@ -4,6 +4,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.ClusterReport;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
@@ -104,7 +105,9 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private ObjectNode describeCluster() {
-        ObjectNode state = ClusterReport.collect(cluster).toJson().putPOJO("samples", history.listSamples());
+        ObjectNode state = ClusterReport.collect(cluster, StatusClient.POLL_TIMEOUT)
+                .toJson()
+                .putPOJO("samples", history.listSamples());
         try {
             long afterEpoch =
                     Math.max(RegistryStatus.NO_EPOCH, registry.getStatus().latestEpoch() - CHECKPOINT_COUNT);

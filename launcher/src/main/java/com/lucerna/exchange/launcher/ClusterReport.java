@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher;
 
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,9 +16,9 @@ public record ClusterReport(LocalCluster cluster, List<Node> nodes, Map<Node, Js
     private static final List<String> SUMMARY_KEYS =
             List.of("term", "epoch", "verifiedPosition", "generation", "sessionCount", "latestEpoch");
 
-    public static ClusterReport collect(LocalCluster cluster) {
+    public static ClusterReport collect(LocalCluster cluster, Duration timeout) {
         List<Node> nodes = cluster.listNodes();
-        return new ClusterReport(cluster, nodes, cluster.getStatusClient().readStatuses(nodes));
+        return new ClusterReport(cluster, nodes, cluster.getStatusClient().readStatuses(nodes, timeout));
     }
 
     public Optional<Node> findLeader() {

@@ -21,11 +21,14 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the {@code /status} documents of a deployment's servers, on any host. */
 public final class StatusClient {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** For a caller that asks again. */
+    public static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    /** For a command that asks once, from a cold JVM. */
+    public static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
     private static final HttpClient HTTP = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(TIMEOUT)
             .build();
 
     private final Deployment deployment;
@@ -36,13 +39,17 @@ public final class StatusClient {
 
     /** Returns nothing if the server does not answer within a second. */
     public Optional<JsonNode> readStatus(Node node) {
-        return requestStatus(node).join();
+        return requestStatus(node, POLL_TIMEOUT).join();
     }
 
     /** Reads in parallel, and returns the servers that answered, in the order given. */
     public Map<Node, JsonNode> readStatuses(List<Node> nodes) {
+        return readStatuses(nodes, POLL_TIMEOUT);
+    }
+
+    public Map<Node, JsonNode> readStatuses(List<Node> nodes, Duration timeout) {
         List<CompletableFuture<Optional<JsonNode>>> replies =
-                nodes.stream().map(this::requestStatus).toList();
+                nodes.stream().map(node -> requestStatus(node, timeout)).toList();
         Map<Node, JsonNode> statuses = new LinkedHashMap<>();
         for (int index = 0; index < nodes.size(); index++) {
             Node node = nodes.get(index);
@@ -68,19 +75,20 @@ public final class StatusClient {
 
     /** Returns a server's metrics in the Prometheus text format, or nothing if it does not answer. */
     public CompletableFuture<Optional<String>> requestMetrics(Node node) {
-        return requestDocument(node, "/metrics", text -> text);
+        return requestDocument(node, "/metrics", POLL_TIMEOUT, text -> text);
     }
 
-    private CompletableFuture<Optional<JsonNode>> requestStatus(Node node) {
-        return requestDocument(node, "/status", JsonMapper.shared()::readTree);
+    private CompletableFuture<Optional<JsonNode>> requestStatus(Node node, Duration timeout) {
+        return requestDocument(node, "/status", timeout, JsonMapper.shared()::readTree);
     }
 
-    private <T> CompletableFuture<Optional<T>> requestDocument(Node node, String path, Function<String, T> parser) {
+    private <T> CompletableFuture<Optional<T>> requestDocument(
+            Node node, String path, Duration timeout, Function<String, T> parser) {
         InetSocketAddress address = node.getStatusAddress(deployment);
         try {
             var uri = new URI("http", null, address.getHostString(), address.getPort(), path, null, null);
             return HTTP.sendAsync(
-                            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+                            HttpRequest.newBuilder(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())
                     .thenApply(response -> Optional.of(parser.apply(response.body())))
                     .exceptionally(_ -> Optional.empty());
         } catch (URISyntaxException exception) {

@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.PortRedirects;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -18,9 +19,10 @@ import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import tools.jackson.core.JacksonException;
 
-/** The client of the registry's HTTP API. It does not retry. */
+/** The client of the registry's HTTP API. It never repeats a request that it has sent. */
 public final class HttpRegistry implements Registry, AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_CONNECT_ATTEMPT_COUNT = 4;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -153,10 +155,23 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         return sendRequest(request, responseType);
     }
 
+    /** The connect timeout includes the TLS handshake, which is slow on a cold JVM. Nothing has been sent by then. */
+    private HttpResponse<byte[]> connectAndSend(HttpRequest request) throws IOException, InterruptedException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+            } catch (HttpConnectTimeoutException e) {
+                if (attemptCount == MAX_CONNECT_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private <T> T sendRequest(HttpRequest request, Class<T> responseType) {
         String failure = "the registry gave no valid answer for uri=" + request.uri();
         try {
-            HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> response = connectAndSend(request);
             if (response.statusCode() == 200) {
                 return RegistryJson.MAPPER.readValue(response.body(), responseType);
             }

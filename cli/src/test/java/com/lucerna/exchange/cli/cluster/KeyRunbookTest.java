@@ -34,9 +34,7 @@ final class KeyRunbookTest extends RunbookFixture {
         var upgrade = new Upgrade(cluster);
         int absentGeneration = upgrade.startCandidate(3, JavaLauncher.forThisBuild());
         Node.listOperators(exchange.getDeployment(), absentGeneration).forEach(cluster::killNode);
-        long handoffEpoch = registry.getStatus().latestEpoch() + 4;
-        upgrade.announce(absentGeneration, handoffEpoch);
-        waitForCheckpoint(handoffEpoch);
+        waitForCheckpoint(upgrade.announceForEarliestEpoch(absentGeneration).handoffEpoch());
         assertThat(runbooks.setVariable("GENERATION", absentGeneration).runBlock("Aborted upgrade", 0))
                 .contains("ABORTED");
 

@@ -9,6 +9,7 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.example.MarketMaker;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.io.IOException;
@@ -75,8 +76,10 @@ final class OutageRunbookTest extends RunbookFixture {
     void alertRulesNameExistingMetricsAndRunbooks() throws IOException {
         exchange.start();
         String metrics = cluster.listNodes().stream()
-                .map(node ->
-                        cluster.getStatusClient().requestMetrics(node).join().orElseThrow())
+                .map(node -> Waits.waitForValue(
+                        "the metrics of " + node.getName(),
+                        TestExchange.TIMEOUT,
+                        () -> cluster.getStatusClient().requestMetrics(node).join()))
                 .collect(Collectors.joining());
         String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yml"));
         String headings = Files.readString(Path.of("../docs/runbooks.md"))

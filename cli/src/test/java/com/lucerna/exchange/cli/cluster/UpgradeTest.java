@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
@@ -25,6 +26,8 @@ import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,6 +144,36 @@ class UpgradeTest {
                 TestExchange.TIMEOUT,
                 () -> readLeaderReport().snapshots().registeredEpoch() >= handoffEpoch);
         assertThat(upgrade.findActiveGeneration()).isEqualTo(blue);
+        upgrade.retire(green);
+    }
+
+    @Test
+    void announcementThatReachesTheRegistryAfterItsEpochIsRepeated() {
+        waitUntilNothingIsAnnounced();
+        int green = upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
+                .generation();
+        Registry registry = HttpRegistry.createClient(exchange.getDeployment());
+        List<Long> postedEpochs = new ArrayList<>();
+        InvocationHandler delayFirstAnnouncement = (_, method, arguments) -> {
+            if (!(arguments != null && arguments[0] instanceof SignedAnnouncement signed)) {
+                return method.invoke(registry, arguments);
+            }
+            postedEpochs.add(signed.announcement().handoffEpoch());
+            Waits.waitUntil(
+                    "the first announcement's epoch is registered",
+                    TestExchange.TIMEOUT,
+                    () -> registry.getStatus().latestEpoch() >= postedEpochs.getFirst());
+            registry.postAnnouncement(signed);
+            return null;
+        };
+        var slowRegistry = (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Registry.class}, delayFirstAnnouncement);
+
+        Announcement accepted = new Upgrade(cluster, slowRegistry).announceForEarliestEpoch(green);
+
+        assertThat(accepted.handoffEpoch()).isEqualTo(postedEpochs.getLast()).isGreaterThan(postedEpochs.getFirst());
+        waitUntilNothingIsAnnounced();
+        assertThat(upgrade.getAnnouncementState(accepted.id())).isEqualTo(ClusterRecord.State.ABORTED);
         upgrade.retire(green);
     }
 

@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.launcher.ClusterReport;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.StatusClient;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,7 +38,7 @@ public final class ClusterCommand implements Subcommand {
                 new InitCommand().createDeployment(deploymentOption.getDirectory());
             }
             LocalCluster cluster = new LocalCluster(deploymentOption.loadDeployment(), true).start();
-            ClusterReport.collect(cluster).print(System.out);
+            ClusterReport.collect(cluster, StatusClient.COMMAND_TIMEOUT).print(System.out);
         }
     }
 
@@ -51,7 +52,8 @@ public final class ClusterCommand implements Subcommand {
 
         @Override
         public Integer call() {
-            var report = ClusterReport.collect(new LocalCluster(deploymentOption.loadDeployment(), true));
+            var report = ClusterReport.collect(
+                    new LocalCluster(deploymentOption.loadDeployment(), true), StatusClient.COMMAND_TIMEOUT);
             if (isJson) {
                 System.out.println(report.toJson().toPrettyString());
             } else {

@@ -12,6 +12,7 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.settlement.ClusterHistory;
@@ -43,14 +44,18 @@ public final class Upgrade {
     private final Registry registry;
 
     public Upgrade(LocalCluster cluster) {
+        this(cluster, HttpRegistry.createClient(cluster.getDeployment()));
+    }
+
+    public Upgrade(LocalCluster cluster, Registry registry) {
         this.cluster = cluster;
         this.deployment = cluster.getDeployment();
-        this.registry = HttpRegistry.createClient(deployment);
+        this.registry = registry;
     }
 
     /** Returns the generation that takes orders, as its operators report it. */
     public int findActiveGeneration() {
-        return readReports(cluster.listOperators()).stream()
+        return readReports(cluster.listOperators(), StatusClient.COMMAND_TIMEOUT).stream()
                 .filter(OperatorReport::isActiveCluster)
                 .mapToInt(OperatorReport::generation)
                 .max()
@@ -98,8 +103,8 @@ public final class Upgrade {
         }
         return UpgradeStatus.fromReports(
                 candidate,
-                readReports(Node.listOperators(deployment, candidate.sourceGeneration())),
-                readReports(Node.listOperators(deployment, generation)));
+                readReports(Node.listOperators(deployment, candidate.sourceGeneration()), StatusClient.POLL_TIMEOUT),
+                readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT));
     }
 
     /**
@@ -216,7 +221,7 @@ public final class Upgrade {
                     "generation=" + generation + " is announced or active; abort the handoff first");
         }
         if (generation == confirmedGeneration
-                && readReports(Node.listOperators(deployment, generation)).stream()
+                && readReports(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT).stream()
                         .noneMatch(report -> report.handoff().canShutDown())) {
             throw new UserInputException(
                     "generation=" + generation + " is active, or its successor or the registry still needs it");
@@ -242,8 +247,8 @@ public final class Upgrade {
         }
     }
 
-    private List<OperatorReport> readReports(List<Node> operators) {
-        return cluster.getStatusClient().readStatuses(operators).values().stream()
+    private List<OperatorReport> readReports(List<Node> operators, Duration timeout) {
+        return cluster.getStatusClient().readStatuses(operators, timeout).values().stream()
                 .map(status -> OperatorReport.fromJson(status.toString()))
                 .toList();
     }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.simulator.scenario;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
 import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
 import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.operator.OperatorReport;
