@@ -35,6 +35,12 @@ async function placeWithRetries(client, side, amount, price, clientOrderId) {
   );
 }
 
+/** A slow machine can take longer for a login than a call waits for it, and then refuses the call. */
+const waitForLogin = (client) =>
+  waitUntil("the key is logged in", () =>
+    client.fapiPrivateV3GetAccount().catch((error) => (hasCode(-1008)(error) ? false : error)),
+  );
+
 before(async () => {
   await deployment.run("cluster", "up");
   await deployment.run("admin", "set-market", "BTCUSDT", "index_timeout_ms=0", "max_basis_ppm=0");
@@ -51,6 +57,7 @@ before(async () => {
     createClient(makerAccount, 1),
     createClient(takerAccount, 1),
   ];
+  await Promise.all([maker, makerElsewhere, taker].map(waitForLogin));
   await waitUntil("the deposits are credited", async () => (await taker.fetchBalance()).USDT.total === 10_000);
 });
 
@@ -147,10 +154,9 @@ test("names each mistake and changes nothing", async () => {
   await assert.rejects(taker.fapiPrivatePostOrder({ ...order, quantity: "1000", price: "105" }), hasCode(-2019));
   const tradeOnly = await deployment.run("admin", "issue-key", makerAccount.account, "--scopes", "trade");
   const [, web_key, secret] = tradeOnly.match(/web_key=(\S+) secret=(\S+)/);
-  await assert.rejects(
-    createClient({ web_key, secret }, 0).fapiPrivateGetUserTrades({ symbol: "BTCUSDT" }),
-    hasCode(-2015),
-  );
+  const tradeOnlyClient = createClient({ web_key, secret }, 0);
+  await waitForLogin(tradeOnlyClient);
+  await assert.rejects(tradeOnlyClient.fapiPrivateGetUserTrades({ symbol: "BTCUSDT" }), hasCode(-2015));
   assert.deepEqual(await listOpenPrices(maker), []);
 });
 

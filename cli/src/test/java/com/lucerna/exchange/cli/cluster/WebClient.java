@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -93,15 +94,24 @@ final class WebClient implements AutoCloseable {
     }
 
     HttpResponse<String> getPublic(String path) throws IOException, InterruptedException {
-        return client.send(HttpRequest.newBuilder(baseUri.resolve(path)).build(), HttpResponse.BodyHandlers.ofString());
+        return sendUntilAdmitted(() -> HttpRequest.newBuilder(baseUri.resolve(path)));
     }
 
     HttpResponse<String> getSigned(String path, ApiKey key) throws IOException, InterruptedException {
-        return client.send(
-                HttpRequest.newBuilder(baseUri.resolve(path + "?" + formatQuery(signParameters(key, Map.of()))))
-                        .header("X-MBX-APIKEY", key.computeWebKey())
-                        .build(),
-                HttpResponse.BodyHandlers.ofString());
+        return sendUntilAdmitted(() -> HttpRequest.newBuilder(
+                        baseUri.resolve(path + "?" + formatQuery(signParameters(key, Map.of()))))
+                .header("X-MBX-APIKEY", key.computeWebKey()));
+    }
+
+    /** Repeats a refused read: a slow machine can take longer for a login than a call waits for it. */
+    private HttpResponse<String> sendUntilAdmitted(Supplier<HttpRequest.Builder> requestFactory)
+            throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + TestExchange.TIMEOUT.toNanos();
+        HttpResponse<String> response;
+        do {
+            response = client.send(requestFactory.get().build(), HttpResponse.BodyHandlers.ofString());
+        } while (response.statusCode() == 503 && System.nanoTime() - deadlineNs < 0);
+        return response;
     }
 
     Stream openStream() {
