@@ -40,4 +40,34 @@ would have to find and end the sessions, streams and cached credentials of the r
 them all, and draining already exists. A version inside the key id would have changed the replicated state.
 
 A rotation does not undo the leak of a gateway's whole directory, because its certificate lets its holder log in as any
-key at an operator. That needs certificate revocation, which does not exist.
+key at an operator. That needs [revocation](#revoking-a-certificate).
+
+## Status ports
+
+The JDK's HTTP server took 4,096 connections from anyone, which locked out `/health` and used descriptors that a gateway
+needs for sessions. It has no hook at accept, so the status port moved to Netty and the same `SourceQuota`, with 200
+connections. `telemetry` now depends on `transport`. A connection that pipelines requests is closed, because one read can
+hold a thousand requests for `/metrics`, and no monitoring client pipelines.
+
+## Floods of handshakes
+
+At the binary ports a handshake step waited behind all steps queued before it, up to a quarter of the open-file limit. The
+pool now takes one step of each address in turn. One address alone still uses all threads, so a login storm from a proxy
+is as fast as before.
+
+At the web port a handshake runs on the thread of the established connections. Netty's executor for delegated tasks does
+not help there: with BoringSSL it gets the signature only if the key is behind `OpenSslPrivateKeyMethod`, and never the
+key exchange. Moving a channel to another loop after its handshake was rejected as fragile. New connections have a limit
+for each second instead, shared between addresses like anonymous calls.
+
+## Revoking a certificate
+
+| Option | Verdict |
+| --- | --- |
+| Revocations in the replicated state | Rejected. A link must be checked before any state is available, and clients have none |
+| Short-lived certificates | Rejected. They need the authority's key on line |
+| A file of serial numbers beside `ca.pem` | Rejected. Every SDK call that takes `ca.pem` would need a second path, and a missing file would pass silently |
+| An X.509 revocation list inside `ca.pem` | Chosen. PEM readers that want a certificate skip it, and OpenSSL can enforce it |
+
+As with the master secret, a process reads the file only at its start, because the restart also ends the links that the
+leaked certificate has open.

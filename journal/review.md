@@ -37,6 +37,7 @@ These were found by reading. Their tests were written with the fixes, and were n
 | A depth subscription could ask for 1,000 levels every 20 ms in every market | Three tiers with their own least intervals and queries, and a budget for each account | `FeedTest` |
 | Stalled anonymous uploads held the registry's four permits for large bodies | Bodies are read without a thread or a permit, and a large one needs a certificate | `RegistryServerTest` |
 | Registry clients checked the host name and not the certificate's role | `RegistryTrustManager` | `RegistryServerTest` |
+| Status ports had no limit by address; one address's handshakes delayed all logins; a certificate could not be revoked | The same fair shares; a queue for each address; a revocation list in `ca.pem` | `TelemetryServerTest`, `RoundRobinExecutorTest`, `KeyRunbookTest` |
 | A timer's thread could run a web call's next stage | Timeouts are tasks of the session thread | None: no other thread is involved any more |
 | `BookSynchronizer` repeated a refused page at once | It waits 50 ms | `AsyncSessionTest` |
 | An `Error` on the SDK's thread left futures pending, as did closing the thread | Every request gets its outcome: unknown if it was sent, refused otherwise | `SessionThreadTest` |
@@ -49,8 +50,6 @@ a login started in reverse order, and a list of open orders could exhaust a gate
 
 | Finding | Why it stays |
 | --- | --- |
-| Status ports have no limit by address | They have no authentication either, and belong on a private network |
-| An address that keeps the handshake queue full delays other logins by that queue, at most a quarter of the open-file limit | Established sessions are unaffected. A queue for each address would remove it |
 | A checkpoint whose withdrawal leaves exceed 64 MiB of JSON, about a million accounts, cannot be registered | It needs a binary or incremental upload |
 
 ## Checked without a finding

@@ -18,13 +18,13 @@ final class ModuleDependencyTest {
     private static final List<String> MODULES = List.of(
             "protocol",
             "config",
+            "transport",
             "telemetry",
             "engine",
             "consensus",
             "checkpoint",
             "settlement",
             "storage",
-            "transport",
             "client",
             "registry",
             "operator",
@@ -51,8 +51,8 @@ final class ModuleDependencyTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            engine    | config telemetry
-            consensus | protocol engine
+            engine    | config transport telemetry
+            consensus | protocol transport engine
             checker   | engine operator gateway
             client    | engine consensus storage
             gateway   | engine consensus operator

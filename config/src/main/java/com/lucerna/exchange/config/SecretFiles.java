@@ -13,6 +13,7 @@ import java.util.HexFormat;
 /** Files that only their owner may read. A secret file holds {@code lucerna-secret-v1:} and hexadecimal digits. */
 public final class SecretFiles {
     private static final String PREFIX = "lucerna-secret-v1:";
+    private static final String OWNER_PERMISSIONS = "rw-------";
 
     private SecretFiles() {}
 
@@ -20,7 +21,8 @@ public final class SecretFiles {
     public static void createPrivateFile(Path file, String text) {
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.createFile(
+                    file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(OWNER_PERMISSIONS)));
             Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot create " + file, exception);
@@ -28,20 +30,38 @@ public final class SecretFiles {
     }
 
     public static void writeSecret(Path file, byte[] secret) {
-        createPrivateFile(file, PREFIX + HexFormat.of().formatHex(secret) + "\n");
+        createPrivateFile(file, formatSecret(secret));
+    }
+
+    static void replaceSecret(Path file, byte[] secret) {
+        replacePrivateFile(file, formatSecret(secret));
     }
 
     /** Creates or replaces {@code file} atomically and durably. */
-    static void replaceSecret(Path file, byte[] secret) {
+    public static void replacePrivateFile(Path file, String text) {
+        replaceFile(file, text, OWNER_PERMISSIONS);
+    }
+
+    /** Replaces a certificate or another public file atomically and durably. */
+    public static void replacePublicFile(Path file, String text) {
+        replaceFile(file, text, "rw-r--r--");
+    }
+
+    private static void replaceFile(Path file, String text, String permissions) {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
         try {
             Files.deleteIfExists(temporaryFile);
-            writeSecret(temporaryFile, secret);
+            createPrivateFile(temporaryFile, text);
+            Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             syncParentDirectory(file);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot replace " + file, exception);
         }
+    }
+
+    private static String formatSecret(byte[] secret) {
+        return PREFIX + HexFormat.of().formatHex(secret) + "\n";
     }
 
     static void deleteSecret(Path file) {

@@ -1,15 +1,13 @@
 package com.lucerna.exchange.registry;
 
+import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.transport.ChannelQuotas;
 import com.lucerna.exchange.transport.EventLoops;
+import com.lucerna.exchange.transport.ServerChannels;
 import com.lucerna.exchange.transport.SourceQuota;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
@@ -19,7 +17,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
 /** Serves a {@link Registry} as JSON over HTTPS. A client's certificate is optional. */
@@ -34,40 +31,31 @@ public final class RegistryServer implements AutoCloseable {
     public RegistryServer(Registry registry, InetSocketAddress address, SslContext tls) {
         var routes = new RegistryRoutes(registry);
         var connections = new SourceQuota<Channel>(MAX_CONNECTIONS);
-        var binding = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(EpollServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        Object source =
-                                SourceQuota.getSource(((InetSocketAddress) channel.remoteAddress()).getAddress());
-                        ChannelQuotas.admitChannel(connections, source, channel);
-                        if (channel.isOpen()) {
-                            channel.pipeline()
+        try {
+            boundAddress = (InetSocketAddress) ServerChannels.bindServer(
+                            eventLoops,
+                            "the registry's port",
+                            address,
+                            connections,
+                            (channel, source) -> channel.pipeline()
                                     .addLast(
                                             tls.newHandler(channel.alloc()),
                                             new HttpServerCodec(),
                                             new HttpServerKeepAliveHandler(),
                                             new HttpServerExpectContinueHandler(),
-                                            new RequestHandler(routes, scheduler, connections, source));
-                        }
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!binding.isSuccess()) {
+                                            new RequestHandler(routes, scheduler, connections, source)))
+                    .localAddress();
+        } catch (UserInputException e) {
             close();
-            throw new UserInputException("cannot bind the registry's address=" + address + ": " + binding.cause());
+            throw e;
         }
-        boundAddress = (InetSocketAddress) binding.channel().localAddress();
     }
 
     public static SslContext createTlsContext(Path certificateFile, Path keyFile, Path authorityFile) {
         try {
             return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                     .sslProvider(SslProvider.OPENSSL)
-                    .trustManager(authorityFile.toFile())
+                    .trustManager(AuthorityTrustManager.load(authorityFile))
                     .clientAuth(ClientAuth.OPTIONAL)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
@@ -81,7 +69,7 @@ public final class RegistryServer implements AutoCloseable {
 
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        EventLoops.stopLoops(eventLoops);
         scheduler.close();
     }
 }

@@ -124,6 +124,23 @@ class RegistryServerTest {
     }
 
     @Test
+    void bothSidesRejectARevokedCertificate() throws IOException {
+        SSLContext operatorContext = createOperatorContext();
+        revokeCertificate(Role.OPERATOR);
+        RegistryServer server = startServer(Role.REGISTRY, "127.0.0.1");
+        assertThatThrownBy(createClient(server, operatorContext)::getStatus)
+                .isInstanceOf(RegistryUnavailableException.class);
+        assertThat(createClient(server, RegistryTls.createClientContext(authorityFile))
+                        .getStatus()
+                        .lastDepositNumber())
+                .isZero();
+
+        revokeCertificate(Role.REGISTRY);
+        assertThatThrownBy(createClient(server, RegistryTls.createClientContext(authorityFile))::getStatus)
+                .hasStackTraceContaining("the certificate is revoked: subject=CN=registry-0-0");
+    }
+
+    @Test
     void runsOneRequestOfEachSourceAtATime() {
         try (var scheduler = new RequestScheduler()) {
             var release = new CompletableFuture<Integer>();
@@ -181,6 +198,12 @@ class RegistryServerTest {
         var client = new HttpRegistry(getUri(server), context);
         resources.add(client);
         return client;
+    }
+
+    private void revokeCertificate(Role role) throws IOException {
+        String certificate = Files.readString(directory.resolve(role.name()).resolve("certificate.pem"));
+        Files.writeString(
+                authorityFile, AUTHORITY.revokeCertificate(certificate).root().certificate());
     }
 
     /** Returns the key's file, beside which the certificate is. */

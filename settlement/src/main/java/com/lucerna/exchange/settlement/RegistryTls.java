@@ -1,5 +1,6 @@
 package com.lucerna.exchange.settlement;
 
+import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,8 +17,6 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 
 /** The TLS settings of the registry's clients. They accept only a registry's certificate from the exchange's authority. */
 public final class RegistryTls {
@@ -51,17 +50,12 @@ public final class RegistryTls {
 
     private static SSLContext createContext(Path authorityFile, KeyManager[] keyManagers) {
         try {
-            KeyStore store = createStore();
-            store.setCertificateEntry("authority", readCertificate(authorityFile));
-            var trustManagers = TrustManagerFactory.getInstance("PKIX");
-            trustManagers.init(store);
-            var trustManager =
-                    new RegistryTrustManager((X509TrustManager) trustManagers.getTrustManagers()[0]);
+            var trustManager = new RegistryTrustManager(AuthorityTrustManager.load(authorityFile));
             SSLContext context = SSLContext.getInstance("TLSv1.3");
             context.init(keyManagers, new TrustManager[] {trustManager}, null);
             return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new UserInputException("cannot load the authority certificate " + authorityFile + ": " + e, e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot create a TLS 1.3 context", e);
         }
     }
 

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TelemetryServerTest {
     private final Metrics metrics = new Metrics();
@@ -77,11 +79,48 @@ class TelemetryServerTest {
     }
 
     @Test
+    void answersWhileAnotherAddressHoldsAllConnections() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int count = 0; count <= TelemetryServer.MAX_CONNECTIONS; count++) {
+                sockets.add(connectFrom("127.0.0.2"));
+            }
+            assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+            assertThat(fetch("/status").statusCode()).isEqualTo(200);
+            assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no request\r\n\r\n", "GET /metrics HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n"})
+    void closesAConnectionWithMalformedOrPipelinedRequests(String text) throws Exception {
+        try (Socket socket = connectFrom("127.0.0.1")) {
+            socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        }
+        assertThat(fetch("/unknown").statusCode()).isEqualTo(404);
+    }
+
+    @Test
     void putsEachValueInTheFirstBucketThatHoldsIt() {
         for (long value = 2; value < 100_000; value++) {
             int index = Histogram.getBucketIndex(value);
             assertThat(value).isBetween(Histogram.getUpperBound(index - 1) + 1, Histogram.getUpperBound(index));
         }
+    }
+
+    private Socket connectFrom(String localAddress) throws IOException {
+        var socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                server.getAddress().getPort(),
+                InetAddress.ofLiteral(localAddress),
+                0);
+        socket.setSoTimeout(30_000);
+        return socket;
     }
 
     private HttpResponse<String> fetch(String path) throws IOException, InterruptedException {

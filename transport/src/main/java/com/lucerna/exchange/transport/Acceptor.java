@@ -78,7 +78,8 @@ final class Acceptor extends Selectable {
         InetAddress peer =
                 NativeInetAddress.address(peerAddress, 1, peerAddress[0]).getAddress();
         // With the kind in the source, a host's clients cannot crowd out its servers.
-        TlsLink evicted = network.anonymousLinks.addItem(List.of(kind, SourceQuota.getSource(peer)), link);
+        Object source = List.of(kind, SourceQuota.getSource(peer));
+        TlsLink evicted = network.anonymousLinks.addItem(source, link);
         if (evicted == link) {
             closeQuietly(socket);
             return;
@@ -86,7 +87,7 @@ final class Acceptor extends Selectable {
         if (evicted != null) {
             evicted.network.submit(evicted::evict);
         }
-        link.accept(socket);
+        link.accept(socket, source);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.transport;
 
+import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
@@ -11,28 +14,36 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
@@ -45,12 +56,17 @@ public record CertificateAuthority(PemCertificate root) {
 
     private static final int SERIAL_NUMBER_BITS = 127;
 
+    public static CertificateAuthority load(Deployment deployment) {
+        return new CertificateAuthority(
+                PemCertificate.load(deployment.getAuthorityCertificateFile(), deployment.getAuthorityKeyFile()));
+    }
+
     public static CertificateAuthority generate() {
         try {
             KeyPair keyPair = generateKeyPair();
             X509v3CertificateBuilder builder = createBuilder(SUBJECT, keyPair)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             return new CertificateAuthority(sign(builder, keyPair, keyPair.getPrivate()));
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot generate a certificate authority", e);
@@ -80,13 +96,49 @@ public record CertificateAuthority(PemCertificate root) {
                         .toArray(GeneralName[]::new);
                 builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
             }
-            var keyInfo = (PrivateKeyInfo) parsePem(root.privateKey());
-            return sign(
-                    builder,
-                    keyPair,
-                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keyInfo.getEncoded())));
+            return sign(builder, keyPair, parsePrivateKey());
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue a certificate for " + identity, e);
+        }
+    }
+
+    /** Issues a certificate with a new key, and with the subject and hosts of {@code certificate}. */
+    public PemCertificate reissueCertificate(String certificate) {
+        try {
+            X509Certificate original =
+                    new JcaX509CertificateConverter().getCertificate((X509CertificateHolder) parsePem(certificate));
+            Collection<List<?>> hosts = Objects.requireNonNullElse(original.getSubjectAlternativeNames(), List.of());
+            return issueCertificate(
+                    CertificateSubjects.parseSubject(original.getSubjectX500Principal()),
+                    hosts.stream()
+                            .map(typeAndName -> (String) typeAndName.getLast())
+                            .toList());
+        } catch (GeneralSecurityException | IOException | ClassCastException e) {
+            throw new UserInputException("cannot reissue the certificate: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns this authority with {@code certificate} added to the revocation list that follows its own certificate. */
+    public CertificateAuthority revokeCertificate(String certificate) {
+        try {
+            var rootCertificate = (X509CertificateHolder) parsePem(root.certificate());
+            BigInteger serialNumber = ((X509CertificateHolder) parsePem(certificate)).getSerialNumber();
+            Date revocationTime = Date.from(Instant.now().minus(BACKDATING));
+            var builder = new X509v2CRLBuilder(rootCertificate.getSubject(), revocationTime)
+                    .setNextUpdate(rootCertificate.getNotAfter())
+                    .addCRLEntry(serialNumber, revocationTime, CRLReason.keyCompromise);
+            int listIndex = root.certificate().indexOf(AuthorityTrustManager.REVOCATION_LIST_START);
+            if (listIndex >= 0) {
+                var previousList = (X509CRLHolder) parsePem(root.certificate().substring(listIndex));
+                if (previousList.getRevokedCertificate(serialNumber) != null) {
+                    return this;
+                }
+                builder.addCRL(previousList);
+            }
+            String text = formatPem(rootCertificate) + formatPem(builder.build(createSigner(parsePrivateKey())));
+            return new CertificateAuthority(new PemCertificate(text, root.privateKey()));
+        } catch (GeneralSecurityException | IOException | OperatorCreationException | ClassCastException e) {
+            throw new UserInputException("cannot revoke the certificate: " + e.getMessage(), e);
         }
     }
 
@@ -128,9 +180,17 @@ public record CertificateAuthority(PemCertificate root) {
 
     private static PemCertificate sign(X509v3CertificateBuilder builder, KeyPair keyPair, PrivateKey issuerKey)
             throws IOException, OperatorCreationException {
-        X509CertificateHolder certificate =
-                builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
+        X509CertificateHolder certificate = builder.build(createSigner(issuerKey));
         return new PemCertificate(formatPem(certificate), formatPem(new JcaPKCS8Generator(keyPair.getPrivate(), null)));
+    }
+
+    private static ContentSigner createSigner(PrivateKey key) throws OperatorCreationException {
+        return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
+    }
+
+    private PrivateKey parsePrivateKey() throws GeneralSecurityException, IOException {
+        var keyInfo = (PrivateKeyInfo) parsePem(root.privateKey());
+        return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keyInfo.getEncoded()));
     }
 
     private static String formatPem(Object object) throws IOException {
@@ -145,7 +205,7 @@ public record CertificateAuthority(PemCertificate root) {
         try (var parser = new PEMParser(new StringReader(text))) {
             Object object = parser.readObject();
             if (object == null) {
-                throw new IOException("the authority's certificate or key is not PEM text");
+                throw new IOException("a certificate or key is not PEM text");
             }
             return object;
         }

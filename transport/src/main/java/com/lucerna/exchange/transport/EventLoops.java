@@ -8,6 +8,7 @@ import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Creates Netty event loops, on daemon threads. */
@@ -25,6 +26,11 @@ public final class EventLoops {
                 threadCount,
                 new DefaultThreadFactory(name, true),
                 EpollIoHandler.newFactory(0, () -> new PollingStrategy(requestFactory.get())));
+    }
+
+    /** Closes the channels of {@code loops}, and waits for their threads to end. */
+    public static void stopLoops(EventLoopGroup loops) {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private static final class PollingStrategy implements SelectStrategy {

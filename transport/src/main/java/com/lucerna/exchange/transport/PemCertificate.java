@@ -30,7 +30,7 @@ public record PemCertificate(String certificate, String privateKey) {
         return certificate;
     }
 
-    static String readText(Path file) {
+    public static String readText(Path file) {
         try {
             return Files.readString(file);
         } catch (IOException e) {

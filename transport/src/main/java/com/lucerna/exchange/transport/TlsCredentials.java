@@ -2,6 +2,7 @@ package com.lucerna.exchange.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -23,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class TlsCredentials {
     private record Usage(LinkKind kind, boolean isServer) {}
 
-    private final String authorityCertificate;
+    private final AuthorityTrustManager trustManager;
     private final @Nullable PemCertificate identity;
     private final Map<Usage, SslContext> contexts = new ConcurrentHashMap<>();
 
     /** Creates credentials from PEM text. Without {@code identity} they can only open {@link LinkKind#CLIENT} links. */
     public TlsCredentials(String authorityCertificate, @Nullable PemCertificate identity) {
-        this.authorityCertificate = authorityCertificate;
+        trustManager = AuthorityTrustManager.parse(authorityCertificate);
         this.identity = identity;
         // Reports a malformed file now, and loads the native library before any agent runs.
         prepareContext(identity == null ? LinkKind.CLIENT : LinkKind.INTERNAL, /* isServer= */ false);
@@ -60,7 +61,7 @@ public final class TlsCredentials {
             return createBuilder(usage)
                     .sslProvider(SslProvider.OPENSSL)
                     .protocols(SslProtocols.TLS_v1_3)
-                    .trustManager(openText(authorityCertificate))
+                    .trustManager(trustManager)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserInputException("invalid TLS certificate or key: " + e.getMessage(), e);

@@ -7,8 +7,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class TlsHandshake {
     // Each holds at most one step for each socket, which bounds its queue. They are separate so that a burst of clients
     // cannot delay the link to a new leader.
-    private static final Executor CLIENT_EXECUTOR = createExecutor("tls-client-");
-    private static final Executor INTERNAL_EXECUTOR = createExecutor("tls-internal-");
+    private static final RoundRobinExecutor CLIENT_EXECUTOR = createExecutor("tls-client-");
+    private static final RoundRobinExecutor INTERNAL_EXECUTOR = createExecutor("tls-internal-");
 
     private static final int SCRATCH_BYTES = 2 * LinkBuffers.MAX_RECORD_BYTES;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(
@@ -34,6 +34,7 @@ final class TlsHandshake {
 
     private final TlsCredentials credentials;
     private final Socket socket;
+    private final Object source;
     private final LinkKind kind;
     private final boolean isServer;
     private final ByteArrayOutputStream earlyPlaintext = new ByteArrayOutputStream(0);
@@ -42,27 +43,30 @@ final class TlsHandshake {
     private @Nullable PeerIdentity peer;
     private @Nullable String failure;
 
-    TlsHandshake(TlsCredentials credentials, Socket socket, LinkKind kind, boolean isServer) {
+    /** The steps of handshakes with different values of {@code source} take turns. */
+    TlsHandshake(TlsCredentials credentials, Socket socket, Object source, LinkKind kind, boolean isServer) {
         this.credentials = credentials;
         this.socket = socket;
+        this.source = source;
         this.kind = kind;
         this.isServer = isServer;
     }
 
-    private static Executor createExecutor(String threadPrefix) {
-        return Executors.newFixedThreadPool(
+    private static RoundRobinExecutor createExecutor(String threadPrefix) {
+        return new RoundRobinExecutor(Executors.newFixedThreadPool(
                 Math.clamp(CpuPlacement.PROCESSOR_COUNT / 4, 1, 4),
-                Thread.ofPlatform().name(threadPrefix, 0).daemon().factory());
+                Thread.ofPlatform().name(threadPrefix, 0).daemon().factory()));
     }
 
     /** Advances as far as the received bytes allow, then calls {@code onComplete} on the pool's thread. */
     void startStep(Runnable onComplete) {
-        Executor executor = kind == LinkKind.CLIENT ? CLIENT_EXECUTOR : INTERNAL_EXECUTOR;
-        executor.execute(() -> {
+        RoundRobinExecutor executor = kind == LinkKind.CLIENT ? CLIENT_EXECUTOR : INTERNAL_EXECUTOR;
+        executor.submitTask(source, () -> {
             try {
                 advance();
             } catch (IOException | RuntimeException e) {
-                failure = "TLS handshake failed: " + e.getMessage();
+                failure = "TLS handshake failed: "
+                        + (e.getCause() instanceof CertificateException rejection ? rejection : e).getMessage();
             } finally {
                 onComplete.run();
             }

@@ -69,9 +69,9 @@ final class TlsLink extends Selectable implements Link {
         this.buffers = network.getBuffers();
     }
 
-    void accept(Socket socket) {
+    void accept(Socket socket, Object source) {
         try {
-            initializeSocket(socket);
+            initializeSocket(socket, source);
             state = State.HANDSHAKING;
             setInterest(READABLE);
         } catch (IOException | RuntimeException e) {
@@ -85,7 +85,7 @@ final class TlsLink extends Selectable implements Link {
             if (address.isUnresolved()) {
                 throw new IOException("the host name is unknown");
             }
-            initializeSocket(SocketOptions.createSocket());
+            initializeSocket(SocketOptions.createSocket(), address);
             getSocket().connect(address);
             setInterest(WRITABLE);
         } catch (IOException | RuntimeException e) {
@@ -190,9 +190,9 @@ final class TlsLink extends Selectable implements Link {
         }
     }
 
-    private void initializeSocket(Socket socket) throws IOException {
+    private void initializeSocket(Socket socket, Object source) throws IOException {
         attachSocket(socket);
-        handshake = new TlsHandshake(network.getCredentials(), socket, kind, isServer);
+        handshake = new TlsHandshake(network.getCredentials(), socket, source, kind, isServer);
         SocketOptions.configureConnection(socket, kind);
         int timeoutMs = kind.getHandshakeTimeoutMs();
         network.addTimer(TimeUnit.MILLISECONDS.toNanos(timeoutMs), () -> {

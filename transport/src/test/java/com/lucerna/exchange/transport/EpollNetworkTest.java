@@ -162,6 +162,35 @@ class EpollNetworkTest {
     }
 
     @Test
+    void internalPortRejectsARevokedCertificateAndAcceptsItsReplacement() {
+        PemCertificate leaked = AUTHORITY.issueCertificate(GATEWAY, List.of("gateway.example", "::1"));
+        CertificateAuthority authority = AUTHORITY
+                .revokeCertificate(leaked.certificate())
+                .revokeCertificate(
+                        AUTHORITY.issueCertificate(OPERATOR, List.of()).certificate());
+        createNetwork(authority.issueCredentials(OPERATOR)).listen(address, LinkKind.INTERNAL, server);
+        connectUntilClosed(new TlsCredentials(AUTHORITY.root().certificate(), leaked), LinkKind.INTERNAL);
+        assertThat(server.links).isEmpty();
+
+        PemCertificate replacement = authority.reissueCertificate(leaked.certificate());
+        createNetwork(new TlsCredentials(authority.root().certificate(), replacement))
+                .connect(address, LinkKind.INTERNAL, new LinkRecorder());
+        pollUntil(() -> !server.links.isEmpty());
+        assertThat(server.links.getFirst().getPeer()).isEqualTo(GATEWAY);
+    }
+
+    @Test
+    void clientRejectsARevokedGateway() {
+        PemCertificate leaked = AUTHORITY.issueCertificate(GATEWAY, List.of());
+        createNetwork(new TlsCredentials(AUTHORITY.root().certificate(), leaked))
+                .listen(address, LinkKind.CLIENT, server);
+        TlsCredentials credentials =
+                AUTHORITY.revokeCertificate(leaked.certificate()).createClientCredentials();
+        assertThat(connectUntilClosed(credentials, LinkKind.CLIENT)).contains("TLS handshake failed");
+        assertThat(client.links).isEmpty();
+    }
+
+    @Test
     void reportsARefusedConnectionOnce() {
         assertThat(connectUntilClosed(AUTHORITY.createClientCredentials(), LinkKind.CLIENT))
                 .contains("refused");

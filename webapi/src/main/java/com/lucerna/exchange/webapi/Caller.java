@@ -1,11 +1,9 @@
 package com.lucerna.exchange.webapi;
 
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.transport.ChannelQuotas;
 import com.lucerna.exchange.transport.SourceQuota;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,24 +31,24 @@ final class Caller {
             List<byte[]> masterSecrets,
             EpochClock clock,
             SourceQuota<Channel> connections,
-            AnonymousCallLimiter anonymousCalls) {
+            AnonymousCallLimiter anonymousCalls,
+            AnonymousCallLimiter newConnections) {
         Policy(List<byte[]> masterSecrets, EpochClock clock, WebSettings settings) {
             this(
                     masterSecrets,
                     clock,
                     new SourceQuota<>(settings.maxConnections()),
-                    new AnonymousCallLimiter(settings.anonymousCallsPerSecond(), clock));
+                    new AnonymousCallLimiter(settings.anonymousCallsPerSecond(), clock),
+                    new AnonymousCallLimiter(settings.connectionsPerSecond(), clock));
         }
     }
 
-    /** Counts the connection, which closes it or another one if there are too many. */
-    Caller(Policy policy, Channel channel) {
+    Caller(Policy policy, Channel channel, Object source) {
         this.policy = policy;
         this.channel = channel;
         authenticator = new Authenticator(policy.masterSecrets(), policy.clock());
-        source = SourceQuota.getSource(((InetSocketAddress) channel.remoteAddress()).getAddress());
+        this.source = source;
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
-        ChannelQuotas.admitChannel(policy.connections(), source, channel);
     }
 
     Object getSource() {

@@ -93,7 +93,7 @@ public final class WebApiExtension implements GatewayExtension {
     }
 
     private EventLoopGroup addLoops(EventLoopGroup loops) {
-        stopActions.push(() -> loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+        stopActions.push(() -> EventLoops.stopLoops(loops));
         return loops;
     }
 

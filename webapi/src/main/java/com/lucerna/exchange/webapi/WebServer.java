@@ -1,13 +1,10 @@
 package com.lucerna.exchange.webapi;
 
-import com.lucerna.exchange.config.UserInputException;
-import io.netty.bootstrap.ServerBootstrap;
+import com.lucerna.exchange.transport.ServerChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -41,25 +38,16 @@ final class WebServer implements AutoCloseable {
         // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
 
-        var binding = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(EpollServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        var caller = new Caller(policy, channel);
+        channels.add(ServerChannels.bindServer(
+                eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
+                    // A handshake runs on the thread of the established connections.
+                    if (policy.newConnections().tryAcquire(source, 1)) {
+                        addHandlers(channel, tls, api, new Caller(policy, channel, source));
                         channels.add(channel);
-                        if (channel.isOpen()) {
-                            addHandlers(channel, tls, api, caller);
-                        }
+                    } else {
+                        channel.close();
                     }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            throw new UserInputException("cannot listen on web_port address=" + address + ": " + binding.cause());
-        }
-        channels.add(binding.channel());
+                }));
     }
 
     private static void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {

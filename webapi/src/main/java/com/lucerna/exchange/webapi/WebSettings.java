@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.ConfigChecks;
  * @param quoteAsset the name of the currency of all prices and balances
  * @param fillHistorySize the most recent fills, of all accounts, that the gateway keeps
  * @param maxSessions the most API keys in use at once
+ * @param connectionsPerSecond the most TLS handshakes that start in a second
  * @param maxStreams the market streams of all connections together
  */
 record WebSettings(
@@ -17,9 +18,10 @@ record WebSettings(
         int fillHistorySize,
         int maxSessions,
         int maxConnections,
+        int connectionsPerSecond,
         int maxStreams,
         int anonymousCallsPerSecond) {
-    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1 << 20, 1_000, 3_000, 20_000, 2_000);
+    static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1 << 20, 1_000, 3_000, 1_000, 20_000, 2_000);
 
     WebSettings {
         ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");
@@ -27,6 +29,7 @@ record WebSettings(
         ConfigChecks.checkRange("fill_history_size", fillHistorySize, 1, 1 << 24);
         ConfigChecks.checkRange("max_sessions", maxSessions, 1, 1 << 20);
         ConfigChecks.checkRange("max_connections", maxConnections, 1, 1 << 20);
+        ConfigChecks.checkRange("connections_per_second", connectionsPerSecond, 40, 1 << 20);
         ConfigChecks.checkRange("max_streams", maxStreams, 1, 1 << 24);
         ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
     }

@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
             AdminCommand.RevokeKey.class,
             AdminCommand.ShowKey.class,
             MasterSecretCommand.class,
+            ReplaceCertificateCommand.class,
             SetMarketCommand.class,
             AdminCommand.SetMode.class,
             AdminCommand.SetWithdrawals.class,

@@ -186,7 +186,7 @@ class ClusterFaultTest {
         traders.forEach(RecordingTrader::waitForAcceptance);
     }
 
-    private static void checkRejected(TlsCredentials credentials, LinkKind kind, String host, int port) {
+    static void checkRejected(TlsCredentials credentials, LinkKind kind, String host, int port) {
         var listener = new LinkListener() {
             boolean isClosed;
             int frameCount;

@@ -9,6 +9,7 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
@@ -16,6 +17,8 @@ import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.TlsCredentials;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,8 +41,21 @@ final class KeyRunbookTest extends RunbookFixture {
         assertThat(runbooks.setVariable("GENERATION", absentGeneration).runBlock("Aborted upgrade", 0))
                 .contains("ABORTED");
 
+        Deployment deployment = exchange.getDeployment();
+        TlsCredentials leaked = TlsCredentials.load(deployment, Deployment.getGatewayName(0));
+        runbooks.setVariable("NODE", Deployment.getGatewayName(0)).runBlock("Leaked certificate", 0);
         runbooks.runBlock("Leaked key", 1);
-        assertThat(cluster.waitForLeader().generation()).isEqualTo(absentGeneration + 1);
+        Node leader = cluster.waitForLeader();
+        assertThat(leader.generation()).isEqualTo(absentGeneration + 1);
+        OperatorConfig operator = deployment.loadCluster(leader.generation()).getOperator(leader.id());
+        ClusterFaultTest.checkRejected(leaked, LinkKind.INTERNAL, operator.host(), operator.orderPort());
+        assertThat(cluster.getDeployment().getLogFile(leader.getName()))
+                .content()
+                .contains("the certificate is revoked");
+        try (var client = new WebClient(deployment, "127.0.0.1")) {
+            assertThat(client.getPublic("/fapi/v1/depth?symbol=TEST-USD").statusCode())
+                    .isEqualTo(200);
+        }
     }
 
     @Test

@@ -188,6 +188,6 @@ public final class WebLoad implements AutoCloseable {
     /** Closes the connections, which fails the calls that are still pending. */
     @Override
     public void close() {
-        eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        EventLoops.stopLoops(eventLoop);
     }
 }

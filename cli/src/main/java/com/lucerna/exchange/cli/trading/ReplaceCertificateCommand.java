@@ -1,0 +1,37 @@
+package com.lucerna.exchange.cli.trading;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import com.lucerna.exchange.transport.PemCertificate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code lucerna admin replace-certificate}. It changes only files, and can be repeated after a crash. */
+@Command(
+        name = "replace-certificate",
+        description = "Revoke a node's TLS certificate in ca.pem, and issue another with a new key.")
+final class ReplaceCertificateCommand implements Runnable {
+    @Mixin
+    private final DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Parameters(paramLabel = "NODE", description = "A directory under keys/, such as gateway-0 or registry.")
+    private String nodeName = "";
+
+    @Override
+    public void run() {
+        Deployment deployment = deploymentOption.loadDeployment();
+        String certificate = PemCertificate.readText(deployment.getCertificateFile(nodeName));
+        CertificateAuthority authority = CertificateAuthority.load(deployment).revokeCertificate(certificate);
+        PemCertificate replacement = authority.reissueCertificate(certificate);
+        // The revocation comes first, because only the old certificate file has its serial number.
+        SecretFiles.replacePublicFile(
+                deployment.getAuthorityCertificateFile(), authority.root().certificate());
+        SecretFiles.replacePrivateFile(deployment.getTlsKeyFile(nodeName), replacement.privateKey());
+        SecretFiles.replacePublicFile(deployment.getCertificateFile(nodeName), replacement.certificate());
+        System.out.println("replaced the certificate of " + nodeName
+                + "; restart that node, then all other servers: each reads ca.pem at its start");
+    }
+}
