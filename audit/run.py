@@ -33,7 +33,6 @@ class RunOptions:
     work_directory: Path
     seed: int
     operator_count: int
-    election_timeout_ms: int
     fault_count: int
     scenario_names: list[str]
     requests_per_second: int
@@ -121,9 +120,7 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
 async def _audit_cluster(options: RunOptions, history: History) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    deployment = Deployment(
-        options.release, options.work_directory, options.operator_count, options.election_timeout_ms
-    )
+    deployment = Deployment(options.release, options.work_directory, options.operator_count)
     # Seeds 3 and 4 of every four, so with 3 and with 5 operators. The matrix aims at scheduled epoch ends.
     if (options.seed - 1) % 4 >= 2 and not options.handoff_cases:
         deployment.enable_early_checkpoints()

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
+import itertools
 import ssl
 import struct
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from audit.checks.access import check_observer_key, check_registry_body_limits
 from audit.client import protocol
@@ -26,35 +29,50 @@ _RANDOM_FRAME_COUNT = 40
 _STALLED_READ_COUNT = 40_000
 
 
-async def _send_login(connection: Connection, login: bytes) -> int:
-    connection.send_message(login)
-    return protocol.decode_login_reply(await connection.receive_reply(Template.LOGIN_REPLY)).status
+@contextlib.asynccontextmanager
+async def _send_login(
+    context: Context, encode_login: Callable[[bytes], bytes]
+) -> AsyncIterator[tuple[Connection, int]]:
+    """Yields the connection and status of the first login that is not UNAVAILABLE. encode_login takes a challenge."""
+    while True:
+        with contextlib.closing(await context.open_connection()) as connection:
+            connection.send_message(encode_login(connection.challenge))
+            status = protocol.decode_login_reply(await connection.receive_reply(Template.LOGIN_REPLY)).status
+            if status != LoginStatus.UNAVAILABLE:
+                yield connection, status
+                return
+        await asyncio.sleep(0.1)
 
 
 async def _check_logins(context: Context) -> None:
-    derive_secret = context.deployment.derive_api_secret
+    derive_secret, check_guard = context.deployment.derive_api_secret, context.history.check_guard
     secret = derive_secret(GUARD_ACCOUNT)
-    with contextlib.closing(await context.open_connection()) as connection:
-        recorded = protocol.encode_login(GUARD_ACCOUNT, secret, 20, 1000, connection.challenge)
-        context.history.check_guard("a valid login", await _send_login(connection, recorded), LoginStatus.ACCEPTED)
+
+    def encode_valid_login(challenge: bytes) -> bytes:
+        return protocol.encode_login(GUARD_ACCOUNT, secret, 20, next(connection_numbers), challenge)
+
+    connection_numbers = itertools.count(1000)
+    async with _send_login(context, encode_valid_login) as (connection, status):
+        check_guard("a valid login", status, LoginStatus.ACCEPTED)
+        recorded = encode_valid_login(connection.challenge)
         async with context.open_session(GUARD_ACCOUNT, 20, gateway_index=1):
-            context.history.check_guard(
-                "an earlier connection", await connection.wait_for_close(), CloseReason.SUPERSEDED
-            )
+            check_guard("an earlier connection", await connection.wait_for_close(), CloseReason.SUPERSEDED)
     for subject, key_id, key_secret, expected in (
         ("another key's secret", ADMIN_KEY, secret, LoginStatus.BAD_PROOF),
         ("a key that was never issued", _UNISSUED_KEY, derive_secret(_UNISSUED_KEY), LoginStatus.UNKNOWN_KEY),
         ("an old connection number", GUARD_ACCOUNT, secret, LoginStatus.STALE_CONNECTION),
     ):
-        with contextlib.closing(await context.open_connection()) as connection:
-            login = protocol.encode_login(key_id, key_secret, 20, 1001, connection.challenge)
-            context.history.check_guard(f"a login with {subject}", await _send_login(connection, login), expected)
-    for subject, login, expected in (
-        ("a replayed login", recorded, LoginStatus.BAD_PROOF),
-        ("a login of version 9", recorded[:3] + b"\x09" + recorded[4:], LoginStatus.UNSUPPORTED_VERSION),
+        async with _send_login(context, functools.partial(protocol.encode_login, key_id, key_secret, 20, 1001)) as (
+            _,
+            status,
+        ):
+            check_guard(f"a login with {subject}", status, expected)
+    for subject, encode_login, expected in (
+        ("a replayed login", lambda _: recorded, LoginStatus.BAD_PROOF),
+        ("a login of version 9", lambda _: recorded[:3] + b"\x09" + recorded[4:], LoginStatus.UNSUPPORTED_VERSION),
     ):
-        with contextlib.closing(await context.open_connection()) as connection:
-            context.history.check_guard(subject, await _send_login(connection, login), expected)
+        async with _send_login(context, encode_login) as (_, status):
+            check_guard(subject, status, expected)
 
 
 async def _check_revocation(context: Context) -> None:
@@ -64,9 +82,10 @@ async def _check_revocation(context: Context) -> None:
         context.history.check_guard(
             "a session of a revoked key", await connection.wait_for_close(), CloseReason.KEY_REVOKED
         )
-    with contextlib.closing(await context.open_connection()) as connection:
-        reply = await connection.log_in(_REVOKED_KEY, context.deployment.derive_api_secret(_REVOKED_KEY), 0)
-        context.history.check_guard("a login with a revoked key", reply.status, LoginStatus.UNKNOWN_KEY)
+    secret = context.deployment.derive_api_secret(_REVOKED_KEY)
+    encode_login = functools.partial(protocol.encode_login, _REVOKED_KEY, secret, 0, time.time_ns() // 1000)
+    async with _send_login(context, encode_login) as (_, status):
+        context.history.check_guard("a login with a revoked key", status, LoginStatus.UNKNOWN_KEY)
 
 
 async def _check_commands(context: Context) -> None:

@@ -58,14 +58,14 @@ def format_hosts(count: int) -> str:
 
 
 class Deployment:
-    def __init__(self, release: Release, work_directory: Path, operator_count: int, election_timeout_ms: int) -> None:
+    def __init__(self, release: Release, work_directory: Path, operator_count: int) -> None:
         self._release = release
         self._work_directory = work_directory
         self.directory = work_directory / "exchange"
         self._reservation = _reserve_port_block()
         self._partitions: list[set[Direction]] = []
         (work_directory / "logs").mkdir(parents=True)
-        self._create_files(operator_count, election_timeout_ms)
+        self._create_files(operator_count)
         self._relay = Relay()
         config = self.read_toml("lucerna.toml")
         self.exchange_id: str = config["exchange_id"]
@@ -106,7 +106,7 @@ class Deployment:
     def servers(self) -> list[Server]:
         return [self.registry, *self.gateways, *(server for cluster in self.clusters.values() for server in cluster)]
 
-    def _create_files(self, operator_count: int, election_timeout_ms: int) -> None:
+    def _create_files(self, operator_count: int) -> None:
         self.directory.mkdir()
         (self.directory / "settings.toml").write_text(_SETTINGS)
         options = {
@@ -116,7 +116,6 @@ class Deployment:
             "--operators": format_hosts(operator_count),
             "--gateways": format_hosts(GATEWAY_COUNT),
             "--shards": 2,
-            "--election-timeout-ms": election_timeout_ms,
         }
         completed = self._run_launcher("init", "--faucet", *(f"{name}={value}" for name, value in options.items()))
         if completed.returncode != 0:

@@ -81,9 +81,9 @@ class ClusterFaultTest {
     }
 
     @Test
-    void survivesAKilledLeaderThatRestartsWithTheCompilerWarmUp() {
+    void survivesAKilledLeaderThatRestartsWithTheProductionOptions() {
         cluster.killNode(leader);
-        cluster.setLauncher(leader, JavaLauncher.forThisBuild().withOptions(List.of("-Dlucerna.warmup=true")));
+        cluster.setLauncher(leader, JavaLauncher.forThisBuild().withOptions(TestExchange.PRODUCTION_OPTIONS));
         cluster.startNode(leader);
         cluster.setLauncher(leader, JavaLauncher.forThisBuild());
     }

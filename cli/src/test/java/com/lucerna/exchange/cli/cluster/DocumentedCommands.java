@@ -23,13 +23,12 @@ final class DocumentedCommands {
 
     DocumentedCommands(String pageName, Path scratchDirectory, Path deploymentDirectory) throws IOException {
         page = Files.readString(Path.of("..", "docs", pageName));
-        String command =
-                JavaLauncher.forThisBuild()
-                        .withOptions(List.of("-XX:TieredStopAtLevel=1"))
-                        .createCommandLine(List.of())
-                        .stream()
-                        .map(word -> "'" + word + "'")
-                        .collect(Collectors.joining(" "));
+        String command = JavaLauncher.forThisBuild()
+                .withOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"))
+                .createCommandLine(List.of())
+                .stream()
+                .map(word -> "'" + word + "'")
+                .collect(Collectors.joining(" "));
         Path script =
                 Files.writeString(scratchDirectory.resolve("lucerna"), "#!/bin/sh\nexec " + command + " \"$@\"\n");
         Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));

@@ -41,11 +41,10 @@ class LiquidationDeterminismTest {
             trading.cluster.addJvmOptions(node -> node.kind() != Node.Kind.OPERATOR
                     ? List.of()
                     : List.of(
-                            "-XX:-UseZGC",
-                            "-XX:-UseG1GC",
+                            "-XX:-UseSerialGC",
                             "-XX:+Use" + COLLECTORS.get(node.id()) + "GC",
                             "-Xms256m",
-                            "-Xmx" + (700 + 300 * node.id()) + "m",
+                            "-Xmx" + (1024 + 300 * node.id()) + "m",
                             "-XX:TieredStopAtLevel=" + (node.id() == 0 ? 1 : 4)));
             trading.startTrading();
             openPositions(trading);
