@@ -21,7 +21,17 @@
   <build>
     <plugins>
       <!-- These tests start clusters: one test JVM for every 8 cores, and at least one. -->
-      <plugin><artifactId>maven-surefire-plugin</artifactId><configuration><forkCount>0.125C</forkCount></configuration></plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+          <!-- They start hundreds of JVMs and measure no speed. These options save over half of their CPU time. -->
+          <environmentVariables>
+            <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=1</JAVA_TOOL_OPTIONS>
+            <LUCERNA_SERVER_OPTIONS>-XX:-UseZGC -XX:+UseSerialGC -Xms64m -XX:-AlwaysPreTouch -Dlucerna.warmup=false -Dlucerna.cpu.placement=false</LUCERNA_SERVER_OPTIONS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>

@@ -12,7 +12,10 @@ import java.util.function.Supplier;
 
 /** Polls for a change in another process. */
 public final class Waits {
-    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** The interval grows with the wait, because polling takes CPU time from the servers that are awaited. */
+    private static final int WAIT_TIME_DIVISOR = 16;
 
     private Waits() {}
 
@@ -24,7 +27,8 @@ public final class Waits {
                     || Thread.currentThread().isInterrupted()) {
                 return false;
             }
-            LockSupport.parkNanos(POLL_INTERVAL_NS);
+            LockSupport.parkNanos(Math.clamp(
+                    (System.nanoTime() - startNs) / WAIT_TIME_DIVISOR, MIN_POLL_INTERVAL_NS, MAX_POLL_INTERVAL_NS));
         }
         return true;
     }

@@ -28,6 +28,11 @@ public final class AgentLoop implements AutoCloseable {
 
     private static final int BLOCKED = 2;
 
+    /** A wake-up each millisecond costs about 6% of a virtual CPU, so a long idle loop blocks for longer. */
+    private static final long MAX_IDLE_BLOCK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int IDLE_TIME_DIVISOR = 8;
+
     private final String name;
     private final Consumer<Throwable> errorHandler;
     private final boolean isDaemon;
@@ -40,6 +45,9 @@ public final class AgentLoop implements AutoCloseable {
     private volatile @Nullable Thread thread;
     private @Nullable EpollNetwork network;
     private long maxBlockNs = TimeUnit.MILLISECONDS.toNanos(1);
+    /** The timeouts of the blocking calls since the last work, in total. */
+    private long idleNs;
+
     private @Nullable CpuRequest cpuRequest;
 
     /** Creates a server's loop: an exception of its agent stops the process at once. */
@@ -68,7 +76,10 @@ public final class AgentLoop implements AutoCloseable {
         return network;
     }
 
-    /** Sets the longest time between two calls of an idle agent. The default is 1 ms. */
+    /**
+     * Sets the longest time between two calls of an agent that has had work recently. The default is 1 ms. An idle
+     * agent is called after an eighth of its idle time if that is longer, and at least every 10 ms.
+     */
     public AgentLoop setMaxBlockNs(long maxBlockNs) {
         checkNotStarted();
         this.maxBlockNs = maxBlockNs;
@@ -143,15 +154,21 @@ public final class AgentLoop implements AutoCloseable {
                 }
                 state.set(CHECKING);
                 if (runDutyCycle(agent) == 0 && !isClosed && state.compareAndSet(CHECKING, BLOCKED)) {
-                    block(
-                            agent instanceof TimedAgent timed
-                                    ? Math.min(maxBlockNs, timed.getDelayToNextTimerNs())
-                                    : maxBlockNs);
+                    block(computeTimeoutNs(agent));
                 }
             }
         } catch (AgentTerminationException e) {
             isClosed = true;
         }
+    }
+
+    private long computeTimeoutNs(Agent agent) {
+        long timeoutNs = Math.max(maxBlockNs, Math.min(idleNs / IDLE_TIME_DIVISOR, MAX_IDLE_BLOCK_NS));
+        if (agent instanceof TimedAgent timed) {
+            timeoutNs = Math.min(timeoutNs, timed.getDelayToNextTimerNs());
+        }
+        idleNs += timeoutNs;
+        return timeoutNs;
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
@@ -167,6 +184,9 @@ public final class AgentLoop implements AutoCloseable {
 
     private int runDutyCycle(Agent agent) throws Exception {
         int workCount = agent.doWork();
+        if (workCount > 0) {
+            idleNs = 0;
+        }
         if (cpuRequest != null) {
             cpuRequest.addWork(workCount);
         }

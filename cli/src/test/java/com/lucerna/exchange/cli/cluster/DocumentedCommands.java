@@ -23,18 +23,18 @@ final class DocumentedCommands {
 
     DocumentedCommands(String pageName, Path scratchDirectory, Path deploymentDirectory) throws IOException {
         page = Files.readString(Path.of("..", "docs", pageName));
-        String command = JavaLauncher.forThisBuild()
-                .withOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"))
-                .createCommandLine(List.of())
-                .stream()
-                .map(word -> "'" + word + "'")
-                .collect(Collectors.joining(" "));
+        String command =
+                JavaLauncher.forThisBuild()
+                        .withOptions(List.of("-XX:+UseSerialGC"))
+                        .createCommandLine(List.of())
+                        .stream()
+                        .map(word -> "'" + word + "'")
+                        .collect(Collectors.joining(" "));
         Path script =
                 Files.writeString(scratchDirectory.resolve("lucerna"), "#!/bin/sh\nexec " + command + " \"$@\"\n");
         Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
         setVariable("PATH", scratchDirectory + ":" + System.getenv("PATH"));
         setVariable("LUCERNA_DIR", deploymentDirectory);
-        setVariable("LUCERNA_SERVER_OPTIONS", String.join(" ", TestExchange.FAST_START_OPTIONS));
     }
 
     DocumentedCommands setVariable(String name, Object value) {

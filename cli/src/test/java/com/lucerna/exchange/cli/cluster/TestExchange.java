@@ -32,17 +32,7 @@ public final class TestExchange implements AutoCloseable {
     /** Long enough for a slow machine with two cores; no test measures time. */
     public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-    /** Tests restart servers often and measure no speed. These options save over half of their CPU time. */
-    static final List<String> FAST_START_OPTIONS = List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-XX:-UseZGC",
-            "-XX:+UseSerialGC",
-            "-Xms64m",
-            "-XX:-AlwaysPreTouch",
-            "-Dlucerna.warmup=false",
-            "-Dlucerna.cpu.placement=false");
-
-    /** Restores the compiler, the collector, the warm-up and the CPU placement of production. */
+    /** Overrides the cheap options that the pom gives the servers of these tests. */
     static final List<String> PRODUCTION_OPTIONS = List.of(
             "-XX:TieredStopAtLevel=4",
             "-XX:-UseSerialGC",
@@ -58,7 +48,7 @@ public final class TestExchange implements AutoCloseable {
 
     public TestExchange(Path directory, long epochLengthMs) {
         DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs).withElectionTimeoutMs(300);
-        cluster = LocalCluster.create(directory, plan).addJvmOptions(_ -> FAST_START_OPTIONS);
+        cluster = LocalCluster.create(directory, plan);
     }
 
     /** Starts the servers and lists the market. */
