@@ -46,7 +46,7 @@ public final class WebLoad implements AutoCloseable {
     private static final double CALLS_PER_THREAD_SECOND = 10_000;
 
     private final RunContext context;
-    private final EventLoopGroup eventLoop = EventLoops.createPollingLoops("web-load", 1, CpuRequest::forLoad);
+    private final EventLoopGroup eventLoop;
     private final List<WebTrader> traders = new ArrayList<>();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final HistoryChecker history;
@@ -54,8 +54,11 @@ public final class WebLoad implements AutoCloseable {
     private final SplittableRandom random;
 
     /** Creates the worker's traders, and connects nothing yet. */
-    public WebLoad(RunContext context, int workerIndex) {
+    public WebLoad(RunContext context, int workerIndex, boolean isCpuPlacementEnabled) {
         this.context = context;
+        eventLoop = isCpuPlacementEnabled
+                ? EventLoops.createPollingLoops("web-load", 1, CpuRequest::forAuxiliary)
+                : EventLoops.createLoops("web-load", 1);
         RunPlan plan = context.plan();
         history = new HistoryChecker(plan.getMarkets().size(), context.getViolations());
         recorder = new LoadRecorder(context.getWorkload());

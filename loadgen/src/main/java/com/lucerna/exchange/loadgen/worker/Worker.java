@@ -56,7 +56,7 @@ public final class Worker {
         }
         threads.add(new ClientThread("observers", context, /* isCpuPlacementEnabled= */ false));
         observers = new Observers(threads.getLast(), services, workerIndex);
-        webLoad = new WebLoad(context, workerIndex);
+        webLoad = new WebLoad(context, workerIndex, isCpuPlacementEnabled);
     }
 
     /** Thread-safe. */

@@ -26,6 +26,10 @@ final class CpuGrant {
     private long lastWaitNs = UNKNOWN;
 
     private boolean isContended;
+    /** Whether the thread is busy, and was refused a CPU or had to give it back. */
+    private boolean isWaiting;
+
+    private int outrankedIntervalCount;
     private int busyIntervalCount;
     private int idleIntervalCount;
     private @Nullable CpuClaim claim;
@@ -47,6 +51,7 @@ final class CpuGrant {
         long workCount = request.getWorkCount();
         boolean isBusy = workCount - lastWorkCount >= MIN_BUSY_WORK_COUNT;
         lastWorkCount = workCount;
+        isWaiting &= isBusy;
         busyIntervalCount = isBusy ? busyIntervalCount + 1 : 0;
         idleIntervalCount = isBusy ? 0 : idleIntervalCount + 1;
         if (claim != null
@@ -57,21 +62,41 @@ final class CpuGrant {
     }
 
     /**
-     * Gives a polling thread's CPU back once the unclaimed ones have been saturated for long. The limit differs between
-     * threads, so that only as many are released as it takes.
+     * Gives a polling thread's CPU back once the unclaimed ones have been saturated for long, or a thread of a higher
+     * priority has waited for long. The limit differs between threads, so that only as many are released as it takes.
      */
-    void releaseIfOthersStarve(int saturatedIntervalCount) throws IOException {
-        int limit = request.saturatedIntervalCount + threadId % request.saturatedIntervalCount;
-        if (claim != null && request.directory == null && saturatedIntervalCount > limit) {
+    void releaseIfOthersStarve(int saturatedIntervalCount, boolean isOutranked) throws IOException {
+        outrankedIntervalCount = isOutranked ? outrankedIntervalCount + 1 : 0;
+        int limit = request.priority.releaseIntervalCount + threadId % request.priority.releaseIntervalCount;
+        if (claim != null
+                && request.directory == null
+                && Math.max(saturatedIntervalCount, outrankedIntervalCount) > limit) {
             releaseCpu();
-            busyIntervalCount = -MAX_IDLE_INTERVAL_COUNT;
+            isWaiting = true;
+            if (saturatedIntervalCount > limit) {
+                busyIntervalCount = -MAX_IDLE_INTERVAL_COUNT;
+            }
         }
+    }
+
+    CpuPriority getPriority() {
+        return request.priority;
+    }
+
+    boolean isWaiting() {
+        return isWaiting;
+    }
+
+    /** Records the outcome of this interval's attempt to get a CPU. */
+    void updateWaiting() {
+        isWaiting = claim == null;
     }
 
     /** Gives a polling thread's CPU back, and asks for none in this interval. */
     void stopPolling() throws IOException {
         if (request.directory == null) {
             releaseCpu();
+            isWaiting = false;
             busyIntervalCount = 0;
         }
     }
@@ -82,7 +107,7 @@ final class CpuGrant {
 
     /** Returns whether the thread is busy, and has no CPU or should exchange the one that it has. */
     boolean needsCpu() {
-        return (claim == null || isContended) && busyIntervalCount >= request.busyIntervalCount;
+        return (claim == null || isContended) && busyIntervalCount >= request.priority.busyIntervalCount;
     }
 
     /** Returns the CPU that the thread's disk interrupts, if there is just one. All writers of that disk share it. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets the affinity of every thread of this process, four times a second. A busy thread with a {@link CpuRequest} gets
- * a CPU while the machine can spare one. All others run on the CPUs that no process has claimed. Several clusters can
+ * a CPU while the machine can spare one, in the order of {@link CpuPriority}. All others run on the CPUs that no process has claimed. Several clusters can
  * therefore share a machine with no configuration (journal/cpu-placement.md).
  */
 public final class CpuPlacement {
@@ -42,6 +43,7 @@ public final class CpuPlacement {
 
     private final String namespace;
     private final BitSet allowedCpus;
+    private final CpuWaitList waitList;
     private final Supplier<CpuTimes> timesReader;
     private final WaitReader waitReader;
     private final Queue<CpuGrant> grants = new ConcurrentLinkedQueue<>();
@@ -63,6 +65,7 @@ public final class CpuPlacement {
         this.timesReader = timesReader;
         this.namespace = namespace;
         this.allowedCpus = allowedCpus;
+        waitList = new CpuWaitList(namespace, allowedCpus);
     }
 
     /**
@@ -77,23 +80,19 @@ public final class CpuPlacement {
         }
         ThreadFactory threads =
                 Thread.ofPlatform().name("cpu-placement").daemon().factory();
-        processPlacement = CompletableFuture.<Optional<CpuPlacement>>supplyAsync(
-                        () -> {
-                            BitSet allowedCpus = SchedulerCalls.getAffinity(0);
-                            if (allowedCpus.cardinality() > PROCESSOR_COUNT) {
-                                // A container has a CPU quota, which polling would use up.
-                                return Optional.empty();
-                            }
-                            var placement = new CpuPlacement(
-                                    MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, CpuTimes::readWaitNs);
-                            threads.newThread(placement::placeThreadsForever).start();
-                            return Optional.of(placement);
-                        },
-                        task -> threads.newThread(task).start())
-                .exceptionally(error -> {
-                    LoggerFactory.getLogger(CpuPlacement.class).warn("No thread gets a CPU of its own", error);
-                    return Optional.empty();
-                });
+        processPlacement = CompletableFuture.supplyAsync(
+                () -> {
+                    BitSet allowedCpus = SchedulerCalls.getAffinity(0);
+                    if (allowedCpus.cardinality() > PROCESSOR_COUNT) {
+                        // A container has a CPU quota, which polling would use up.
+                        return Optional.empty();
+                    }
+                    var placement =
+                            new CpuPlacement(MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, CpuTimes::readWaitNs);
+                    threads.newThread(placement::placeThreadsForever).start();
+                    return Optional.of(placement);
+                },
+                task -> threads.newThread(task).start());
     }
 
     /** Registers a request of the calling thread, until that ends. Without a started placement it is never granted. */
@@ -157,30 +156,52 @@ public final class CpuPlacement {
                 grants.remove(grant);
             }
         }
-        BitSet unclaimedCpus = getUnclaimedCpus(claims);
         CpuTimes earlier = previousTimes;
         CpuTimes latest =
                 grants.stream().anyMatch(grant -> grant.hasCpu() || grant.needsCpu()) ? timesReader.get() : null;
         previousTimes = latest;
         if (earlier != null && latest != null) {
-            IntToDoubleFunction idleShareByCpu = cpu -> latest.computeIdleShare(cpu, earlier);
-            saturatedIntervalCount =
-                    CpuChooser.isSaturated(unclaimedCpus, idleShareByCpu) ? saturatedIntervalCount + 1 : 0;
-            for (CpuGrant grant : grants) {
-                grant.releaseIfOthersStarve(saturatedIntervalCount);
-                if (grant.needsCpu()) {
+            claims = redistributeCpus(claims, cpu -> latest.computeIdleShare(cpu, earlier));
+        } else {
+            saturatedIntervalCount = 0;
+        }
+        waitList.publishPriority(grants.stream()
+                .filter(CpuGrant::isWaiting)
+                .map(CpuGrant::getPriority)
+                .max(Comparator.naturalOrder()));
+        BitSet unclaimedCpus = getUnclaimedCpus(claims);
+        // Processes with other allowed CPUs can claim all of this one's.
+        return unclaimedCpus.isEmpty() ? allowedCpus : unclaimedCpus;
+    }
+
+    /** Releases the CPUs that others need more, claims those that are spare, and returns the resulting claims. */
+    private CpuClaim.Table redistributeCpus(CpuClaim.Table initialClaims, IntToDoubleFunction idleShareByCpu)
+            throws IOException {
+        CpuClaim.Table claims = initialClaims;
+        Optional<CpuPriority> waitingPriority = waitList.readHighestPriority();
+        boolean isSaturated =
+                CpuChooser.isSaturated(getUnclaimedCpus(claims), waitingPriority.isPresent(), idleShareByCpu);
+        saturatedIntervalCount = isSaturated ? saturatedIntervalCount + 1 : 0;
+        for (CpuGrant grant : grants) {
+            boolean isOutranked = waitingPriority
+                    .filter(priority -> priority.compareTo(grant.getPriority()) > 0)
+                    .isPresent();
+            grant.releaseIfOthersStarve(saturatedIntervalCount, isOutranked);
+            if (grant.needsCpu()) {
+                if (!isOutranked) {
                     int minUnclaimedCount =
                             grant.hasCpu() ? 0 : CpuChooser.getMinUnclaimedCount(allowedCpus.cardinality());
                     claimCpu(
-                            grant, claims, CpuChooser.listCandidates(unclaimedCpus, minUnclaimedCount, idleShareByCpu));
+                            grant,
+                            claims,
+                            CpuChooser.listCandidates(getUnclaimedCpus(claims), minUnclaimedCount, idleShareByCpu));
                     claims = CpuClaim.readTable(namespace);
-                    unclaimedCpus = getUnclaimedCpus(claims);
                 }
-                grant.preventHalts(namespace);
+                grant.updateWaiting();
             }
+            grant.preventHalts(namespace);
         }
-        // Processes with other allowed CPUs can claim all of this one's.
-        return unclaimedCpus.isEmpty() ? allowedCpus : unclaimedCpus;
+        return claims;
     }
 
     private CpuDemand publishDemand() throws IOException {

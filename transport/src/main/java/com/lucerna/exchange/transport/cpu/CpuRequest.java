@@ -10,36 +10,37 @@ public final class CpuRequest {
 
     /** The directory on whose disk the thread waits, or null for a thread that polls. */
     final @Nullable Path directory;
-    /** The number of consecutive busy intervals before a grant. Threads with a higher one get the remaining CPUs. */
-    final int busyIntervalCount;
 
-    /** The least number of intervals for which the other threads must starve before this one gives its CPU back. */
-    final int saturatedIntervalCount;
+    final CpuPriority priority;
 
     /** One value, alone on its cache line. */
     private final AtomicLongArray workCount = new AtomicLongArray(2 * COUNT_INDEX + 1);
 
     private volatile boolean isGranted;
 
-    private CpuRequest(@Nullable Path directory, int busyIntervalCount, int saturatedIntervalCount) {
-        this.saturatedIntervalCount = saturatedIntervalCount;
+    private CpuRequest(@Nullable Path directory, CpuPriority priority) {
         this.directory = directory;
-        this.busyIntervalCount = busyIntervalCount;
+        this.priority = priority;
     }
 
-    /** For a server's thread that polls while it has the CPU. */
+    /** For a thread of the order path that polls while it has the CPU. */
     public static CpuRequest forServer() {
-        return new CpuRequest(null, 1, 16);
+        return new CpuRequest(null, CpuPriority.SERVER);
     }
 
-    /** For a polling thread of a load generator, which must not take a CPU that a server needs. */
+    /** For a polling thread of a load generator. */
     public static CpuRequest forLoad() {
-        return new CpuRequest(null, 4, 4);
+        return new CpuRequest(null, CpuPriority.LOAD);
+    }
+
+    /** For a polling thread that gets only a CPU that no server or load thread needs. */
+    public static CpuRequest forAuxiliary() {
+        return new CpuRequest(null, CpuPriority.AUXILIARY);
     }
 
     /** For a thread that waits for the disk of {@code directory}. It blocks, on a CPU that is kept from halting. */
     public static CpuRequest forDiskWriter(Path directory) {
-        return new CpuRequest(directory, 1, 1);
+        return new CpuRequest(directory, CpuPriority.SERVER);
     }
 
     /** Counts items of work. Only the requesting thread calls it. */

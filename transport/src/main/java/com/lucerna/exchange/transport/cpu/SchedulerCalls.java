@@ -4,12 +4,16 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -18,14 +22,20 @@ final class SchedulerCalls {
     /** The length of a {@code cpu_set_t}, which holds 1,024 CPUs. */
     private static final int MASK_WORD_COUNT = 16;
 
-    private static final MethodHandle GETTID = linkFunction("gettid");
     private static final MethodHandle GET_AFFINITY = linkFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
 
     private SchedulerCalls() {}
 
+    /** Reads the id from {@code /proc}, because glibc has {@code gettid} only from version 2.30. */
     static int getThreadId() {
-        return invokeFunction(GETTID);
+        try {
+            return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                    .getFileName()
+                    .toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the CPUs that a thread may run on, or none if it has ended. */

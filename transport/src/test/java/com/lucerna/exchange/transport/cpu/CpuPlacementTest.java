@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,10 +26,9 @@ class CpuPlacementTest {
 
     private final String namespace = "lucerna-test-" + UUID.randomUUID();
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
-    private long sampleCount;
+    private final Map<CpuRequest, CpuPlacement> placementsByRequest = new LinkedHashMap<>();
     private long waitNs;
-    private long idleTickCount;
-    private boolean isSaturated;
+    private int idlePercent = 100;
 
     @AfterEach
     void stopThread() {
@@ -91,14 +96,60 @@ class CpuPlacementTest {
         CpuRequest request = CpuRequest.forServer();
         placement.addRequest(request);
         runIntervals(placement, request, 1_000, 2);
-        isSaturated = true;
+        idlePercent = 0;
         runIntervals(placement, request, 1_000, 16);
         assertThat(request.isPollingAllowed()).isTrue();
         runIntervals(placement, request, 1_000, 16);
         assertThat(request.isPollingAllowed()).isFalse();
-        isSaturated = false;
+        idlePercent = 100;
         runIntervals(placement, request, 1_000, 42);
         assertThat(request.isPollingAllowed()).isTrue();
+    }
+
+    @Test
+    void passesScarceCpusToThreadsOfAHigherPriority() throws Exception {
+        List<CpuRequest> auxiliaries = addProcesses(4, CpuRequest::forAuxiliary);
+        runProcesses(10);
+        assertThat(auxiliaries).allMatch(CpuRequest::isPollingAllowed);
+
+        List<CpuRequest> loads = addProcesses(3, CpuRequest::forLoad);
+        runProcesses(15);
+        assertThat(loads).allMatch(CpuRequest::isPollingAllowed);
+        assertThat(auxiliaries).filteredOn(CpuRequest::isPollingAllowed).hasSize(1);
+
+        List<CpuRequest> servers = addProcesses(2, CpuRequest::forServer);
+        runProcesses(15);
+        for (int index = 0; index < 50; index++) {
+            runProcesses(1);
+            assertThat(servers).allMatch(CpuRequest::isPollingAllowed);
+            assertThat(loads).filteredOn(CpuRequest::isPollingAllowed).hasSize(2);
+            assertThat(auxiliaries).noneMatch(CpuRequest::isPollingAllowed);
+        }
+    }
+
+    @Test
+    void keepsMoreIdleTimeOnTheUnclaimedCpusWhileABusyThreadRunsThere() throws Exception {
+        List<CpuRequest> servers = addProcesses(4, CpuRequest::forServer);
+        runProcesses(2);
+        idlePercent = 15;
+        runProcesses(40);
+        assertThat(servers).allMatch(CpuRequest::isPollingAllowed);
+
+        addProcesses(1, CpuRequest::forLoad);
+        runProcesses(40);
+        assertThat(servers).noneMatch(CpuRequest::isPollingAllowed);
+    }
+
+    @Test
+    void ignoresAWaitingThreadThatMayUseOnlyOtherCpus() throws Exception {
+        var otherCpus = new BitSet();
+        otherCpus.set(CPU_COUNT, 2 * CPU_COUNT);
+        var otherWaitList = new CpuWaitList(namespace, otherCpus);
+        otherWaitList.publishPriority(Optional.of(CpuPriority.SERVER));
+        List<CpuRequest> loads = addProcesses(1, CpuRequest::forLoad);
+        runProcesses(15);
+        assertThat(loads).allMatch(CpuRequest::isPollingAllowed);
+        assertThat(otherWaitList.readHighestPriority()).contains(CpuPriority.SERVER);
     }
 
     @Test
@@ -126,7 +177,7 @@ class CpuPlacementTest {
     @Test
     void confinesAThreadButNotTheProcessesThatItStarts() throws Exception {
         BitSet allowedCpus = SchedulerCalls.getAffinity(0);
-        var placement = new CpuPlacement(namespace, allowedCpus, this::createIdleTimes, _ -> waitNs);
+        var placement = new CpuPlacement(namespace, allowedCpus, createTimesReader(), _ -> waitNs);
         var oneCpu = new BitSet();
         oneCpu.set(allowedCpus.nextSetBit(0));
         placement.applyMasks(oneCpu, new int[] {callOnThread(SchedulerCalls::getThreadId)});
@@ -144,16 +195,39 @@ class CpuPlacementTest {
     private CpuPlacement createPlacement() {
         var cpus = new BitSet();
         cpus.set(0, CPU_COUNT);
-        return new CpuPlacement(namespace, cpus, this::createIdleTimes, _ -> waitNs);
+        return new CpuPlacement(namespace, cpus, createTimesReader(), _ -> waitNs);
     }
 
-    private CpuTimes createIdleTimes() {
-        sampleCount++;
-        idleTickCount += isSaturated ? 0 : 1;
-        return CpuTimes.parseTimes(IntStream.range(0, CPU_COUNT)
-                .mapToObj(
-                        cpu -> "cpu" + cpu + " " + (sampleCount - idleTickCount) + " 0 0 " + idleTickCount + " 0 0 0 0")
-                .toList());
+    private Supplier<CpuTimes> createTimesReader() {
+        long[] busyAndIdleTicks = new long[2];
+        return () -> {
+            busyAndIdleTicks[0] += 100 - idlePercent;
+            busyAndIdleTicks[1] += idlePercent;
+            return CpuTimes.parseTimes(IntStream.range(0, CPU_COUNT)
+                    .mapToObj(
+                            cpu -> "cpu" + cpu + " " + busyAndIdleTicks[0] + " 0 0 " + busyAndIdleTicks[1] + " 0 0 0 0")
+                    .toList());
+        };
+    }
+
+    /** Adds processes with one thread each, which is busy in {@link #runProcesses}. */
+    private List<CpuRequest> addProcesses(int processCount, Supplier<CpuRequest> requestFactory) {
+        List<CpuRequest> requests =
+                Stream.generate(requestFactory).limit(processCount).toList();
+        for (CpuRequest request : requests) {
+            CpuPlacement placement = createPlacement();
+            placement.addRequest(request);
+            placementsByRequest.put(request, placement);
+        }
+        return requests;
+    }
+
+    private void runProcesses(int intervalCount) throws IOException {
+        for (int index = 0; index < intervalCount; index++) {
+            for (var process : placementsByRequest.entrySet()) {
+                runIntervals(process.getValue(), process.getKey(), 1_000, 1);
+            }
+        }
     }
 
     private static BitSet runIntervals(CpuPlacement placement, CpuRequest request, int workCount, int intervalCount)
