@@ -56,7 +56,10 @@ def run_audit() -> int:
     arguments, start_s = _parse_arguments(), time.monotonic()
     work_directory = Path(tempfile.mkdtemp(prefix="lucerna-audit-")).resolve()
     release = copy_release(arguments.build.resolve(), work_directory / "release")
-    has_few_cores = len(os.sched_getaffinity(0)) < _CORES_PER_CLUSTER * arguments.clusters
+    core_count = len(os.sched_getaffinity(0))
+    has_few_cores = core_count < _CORES_PER_CLUSTER * arguments.clusters
+    # On two cores the start of a second cluster under load takes nearly the whole liveness timeout.
+    default_names = [name for name in SCENARIO_WEIGHTS if name != "upgrade_cluster" or core_count >= _CORES_PER_CLUSTER]
     case_groups = (
         [[]] * arguments.clusters if arguments.handoff_matrix is None else split_handoff_cases(arguments.handoff_matrix)
     )
@@ -69,7 +72,7 @@ def run_audit() -> int:
             seed=seed,
             operator_count=arguments.operators or (3 if seed % 2 else 5),
             fault_count=-(-arguments.faults // arguments.clusters),
-            scenario_names=arguments.scenario or list(SCENARIO_WEIGHTS),
+            scenario_names=arguments.scenario or default_names,
             requests_per_second=arguments.rate or (300 if has_few_cores else 1000),
             checks_timing=arguments.timing,
             handoff_cases=cases,

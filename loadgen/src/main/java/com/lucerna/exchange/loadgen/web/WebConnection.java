@@ -14,11 +14,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +33,19 @@ import tools.jackson.databind.node.MissingNode;
 abstract class WebConnection {
     static final int MAX_REPLY_BYTES = 64 << 10;
 
+    /** The server closes a connection with more than 256. */
+    private static final int MAX_WRITTEN_CALLS = 200;
+
+    private static final long REPEAT_DELAY_MS = 100;
+
     private final Hmac hmac;
     final String webKey;
     final InetSocketAddress address;
 
     private final Bootstrap bootstrap;
-    private final SequencedMap<Long, Call> pendingCalls = new LinkedHashMap<>();
+    private final SequencedMap<Long, Call> writtenCalls = new LinkedHashMap<>();
+    private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
+    private int delayedCallCount;
     private @Nullable Channel channel;
     private boolean isReady;
     private long lastCallId;
@@ -90,28 +100,49 @@ abstract class WebConnection {
     }
 
     final void sendCall(Call call) {
-        pendingCalls.put(++lastCallId, call);
-        if (channel != null && isReady) {
+        waitingCalls.add(call);
+        connect();
+        writeWaitingCalls();
+    }
+
+    final void sendCallLater(Call call) {
+        delayedCallCount++;
+        bootstrap
+                .config()
+                .group()
+                .schedule(
+                        () -> {
+                            delayedCallCount--;
+                            sendCall(call);
+                        },
+                        REPEAT_DELAY_MS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private void writeWaitingCalls() {
+        while (channel != null && isReady && !waitingCalls.isEmpty() && writtenCalls.size() < MAX_WRITTEN_CALLS) {
+            Call call = waitingCalls.remove();
+            call.parameters().put("timestamp", Long.toString(System.currentTimeMillis()));
+            writtenCalls.put(++lastCallId, call);
             channel.writeAndFlush(encodeCall(lastCallId, call));
-        } else {
-            connect();
         }
     }
 
     final boolean hasPendingCalls() {
-        return !pendingCalls.isEmpty();
+        return writtenCalls.size() + waitingCalls.size() + delayedCallCount > 0;
     }
 
     final long getOldestCallId() {
-        return pendingCalls.firstEntry().getKey();
+        return writtenCalls.firstEntry().getKey();
     }
 
     final void completeCall(long callId, JsonNode reply) {
-        Call call = pendingCalls.remove(callId);
+        Call call = writtenCalls.remove(callId);
         if (call == null) {
             throw new IllegalStateException("a reply names the unknown callId=" + callId);
         }
         call.onReply().accept(reply);
+        writeWaitingCalls();
     }
 
     /** Returns {@code parameters} as a query string. Their values need no escaping. */
@@ -128,7 +159,11 @@ abstract class WebConnection {
     private void failPendingCalls() {
         channel = null;
         isReady = false;
-        List.copyOf(pendingCalls.keySet()).forEach(callId -> completeCall(callId, MissingNode.getInstance()));
+        List<Call> calls = new ArrayList<>(writtenCalls.values());
+        calls.addAll(waitingCalls);
+        writtenCalls.clear();
+        waitingCalls.clear();
+        calls.forEach(call -> call.onReply().accept(MissingNode.getInstance()));
     }
 
     private final class ReplyHandler extends ChannelInboundHandlerAdapter {
@@ -136,8 +171,7 @@ abstract class WebConnection {
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (isReadyEvent(event)) {
                 isReady = true;
-                pendingCalls.forEach((callId, call) -> context.write(encodeCall(callId, call)));
-                context.flush();
+                writeWaitingCalls();
             }
         }
 

@@ -9,8 +9,10 @@ import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * An account that cancels its oldest open order, or places one if it has none. Each is a sell of one lot at the highest
@@ -21,11 +23,17 @@ final class WebTrader {
     private static final int RATE_LIMITED = -1003;
 
     private static final int REFUSED = -1008;
+    private static final int BAD_TIMESTAMP = -1021;
+
+    private static final int OUTCOME_UNKNOWN = -1007;
+    private static final int UNKNOWN_ORDER = -2011;
+    private static final int MAX_REPEAT_COUNT = 100;
 
     final WebConnection connection;
     final Timing timing;
 
     private final RunContext context;
+    private final int accountId;
     private final HistoryChecker history;
     private final HistoryChecker.SessionChecker checker;
     private final ArrayDeque<OpenOrder> openOrders = new ArrayDeque<>();
@@ -35,6 +43,7 @@ final class WebTrader {
 
     WebTrader(RunContext context, HistoryChecker history, int accountId, WebConnection connection, Timing timing) {
         this.context = context;
+        this.accountId = accountId;
         this.history = history;
         this.connection = connection;
         this.timing = timing;
@@ -67,12 +76,14 @@ final class WebTrader {
                 BigDecimal.valueOf(market.getMaxPriceTicks() * market.tickValue(), Limits.CASH_DECIMALS)
                         .toPlainString());
         parameters.put("newClientOrderId", "load-" + sequence);
-        connection.sendCall(new WebConnection.Call(
-                /* isCancel= */ false, parameters, reply -> {
+        connection.sendCall(createCall(
+                /* isCancel= */ false, parameters, 0, (reply, isRepeated) -> {
                     boolean isOpen = checkReply(reply, "NEW");
                     if (isOpen) {
                         long orderId = reply.path("orderId").asLong();
-                        checker.checkAcceptedOrder(sequence, orderId);
+                        // A repeated call has left the order of its connection.
+                        (isRepeated ? history.createSessionChecker(accountId) : checker)
+                                .checkAcceptedOrder(sequence, orderId);
                         history.getLedger().recordQueued(marketIndex, orderId, market.getMaxPriceTicks(), 1);
                         openOrders.add(new OpenOrder(marketIndex, orderId));
                     }
@@ -83,9 +94,10 @@ final class WebTrader {
     private void cancelOrder(OpenOrder order, Consumer<Boolean> onOutcome) {
         SortedMap<String, String> parameters = createParameters(order.marketIndex());
         parameters.put("orderId", Long.toString(order.orderId()));
-        connection.sendCall(new WebConnection.Call(
-                /* isCancel= */ true, parameters, reply -> {
-                    boolean isCancelled = checkReply(reply, "CANCELED");
+        connection.sendCall(createCall(
+                /* isCancel= */ true, parameters, 0, (reply, isRepeated) -> {
+                    boolean isCancelled =
+                            (isRepeated && getCode(reply) == UNKNOWN_ORDER) || checkReply(reply, "CANCELED");
                     if (isCancelled) {
                         history.getLedger().recordClosed(order.marketIndex(), order.orderId());
                     } else if (isRefusal(reply)) {
@@ -95,12 +107,31 @@ final class WebTrader {
                 }));
     }
 
+    /** Creates a call that is repeated while its outcome is unknown. {@code onReply} also gets whether it was. */
+    private WebConnection.Call createCall(
+            boolean isCancel,
+            SortedMap<String, String> parameters,
+            int repeatCount,
+            BiConsumer<JsonNode, Boolean> onReply) {
+        return new WebConnection.Call(isCancel, parameters, reply -> {
+            // The refusal of a repeat says nothing about the first call.
+            boolean isUnknown =
+                    reply.isMissingNode() || getCode(reply) == OUTCOME_UNKNOWN || (repeatCount > 0 && isRefusal(reply));
+            if (!isUnknown) {
+                onReply.accept(reply, repeatCount > 0);
+            } else if (repeatCount < MAX_REPEAT_COUNT) {
+                connection.sendCallLater(createCall(isCancel, parameters, repeatCount + 1, onReply));
+            } else {
+                onReply.accept(MissingNode.getInstance(), true);
+            }
+        });
+    }
+
     private SortedMap<String, String> createParameters(int marketIndex) {
         SortedMap<String, String> parameters = new TreeMap<>();
         parameters.put(
                 "symbol",
                 context.plan().getMarkets().get(marketIndex).getDefaultListing().symbol());
-        parameters.put("timestamp", Long.toString(System.currentTimeMillis()));
         return parameters;
     }
 
@@ -115,14 +146,18 @@ final class WebTrader {
             context.evidence()
                     .addOmission(
                             reply.isMissingNode()
-                                    ? "a web connection closed with calls pending"
+                                    ? "the outcome of a web call stayed unknown"
                                     : "a web call failed with code=" + reply.path("code"));
         }
         return false;
     }
 
     private static boolean isRefusal(JsonNode reply) {
-        int code = reply.path("code").asInt(0);
-        return code == RATE_LIMITED || code == REFUSED;
+        int code = getCode(reply);
+        return code == RATE_LIMITED || code == REFUSED || code == BAD_TIMESTAMP;
+    }
+
+    private static int getCode(JsonNode reply) {
+        return reply.path("code").asInt(0);
     }
 }

@@ -105,7 +105,11 @@ public abstract class Server {
     /** Makes every thread wait for a CPU again and again, until the returned action runs. */
     public final Runnable starveCpus(long meanWaitMs) {
         addCpuWait(meanWaitMs);
-        return () -> addCpuWait(-meanWaitMs);
+        Runnable endStall = beginStall();
+        return () -> {
+            addCpuWait(-meanWaitMs);
+            endStall.run();
+        };
     }
 
     private void addCpuWait(long waitMs) {
