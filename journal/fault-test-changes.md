@@ -45,3 +45,19 @@ on. Its verdicts are model-labelled. None hides lost data or a wrong answer.
 | `GapListTest`: the gap is the median of the busiest workers' own gaps, and the test allows it 1 ms of overstatement in place of 0.5 ms | The old definition was wrong on many machines, where clock offsets shortened an outage. The new figure is never below the old exact one, which the test still requires, so it is stricter on the system |
 | `RegistryRoutesTest.refusesOversizedBodies` moved to `RegistryServerTest` without its case of 64 MiB | **Weaker**, and repaired: the case is back, and the audit checks both limits |
 | c9d452e, eddcd06: the bench's liquidation monitor allows for one funding payment when a fill arrives within 0.5 s of it, and ends a breach that funding cures | A measurement, not a fault test. Its model was wrong about funding. The first is looser: a breach smaller than that one payment goes untimed until the account's next fill. The second still counts the time up to the cure |
+
+## Changes for starved CPUs
+
+[Starved CPUs](starved-cpus.md) has the reasons. These are listed by their author, for a check by someone else.
+
+| Change | Effect |
+| --- | --- |
+| The process tests' blocking calls wait up to 90 s for a final outcome, and resubmit a refused or expired command | They no longer assert a latency of 800 ms. `RecordingTrader` still records every refusal and unknown outcome. The simulator's `RollingRestartTest` asserts the limits of a rolling restart |
+| `BackupRunbookTest` submits the fatal order through a future, and the divergent fill as a blocking call | The same assertions |
+| `KeyRunbookTest` announces for the earliest epoch instead of four epochs ahead | The same abort, without a race against the registry |
+| The process tests' JVMs use the first-tier compiler and the serial collector; `BenchTest` skips the warm-up too | Less coverage of the production JVM. One leader restarts with it, and with CPU placement |
+| `LiquidationDeterminismTest` has heaps of 1,024 to 1,624 MiB in place of 700 to 1,300 | They still differ |
+| Audit: an election timeout of 100 ms on every machine | Restores part of d1d5643. The lower rate stays, and so does the omission of upgrades under four cores: on 2 CPUs they passed, but a new cluster needed 100 s of the 120 s allowed |
+| Audit: a guard's login is repeated after `UNAVAILABLE`; the replayed login is a valid one for an earlier challenge, with the next connection number | The same expected answers |
+| Simulator: the fault `CLUSTER_CPU_STARVATION` and `StarvationTest` | Additive. Each seed's mixed faults differ from before |
+| Web load: an unknown outcome is repeated, and the order of a repeated call is not checked | The run is checked where it was reported as unchecked |
