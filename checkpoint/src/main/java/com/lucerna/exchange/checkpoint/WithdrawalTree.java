@@ -7,20 +7,21 @@ import java.util.Optional;
 
 /** The Merkle tree under a checkpoint's withdrawal root. */
 public final class WithdrawalTree {
-    private final List<WithdrawalLeaf> leaves;
+    private final WithdrawalLeaves leaves;
     private final MerkleTree tree;
 
     /** Builds the tree over {@code leaves}, whose account ids must be strictly increasing. */
     public WithdrawalTree(List<WithdrawalLeaf> leaves) {
-        this.leaves = List.copyOf(leaves);
-        for (int index = 1; index < this.leaves.size(); index++) {
-            if (this.leaves.get(index).accountId() <= this.leaves.get(index - 1).accountId()) {
-                throw new IllegalArgumentException("account ids are not strictly increasing at leafIndex=" + index);
-            }
-        }
-        tree = new MerkleTree(
-                MerkleDomain.WITHDRAWALS,
-                leaves.stream().map(WithdrawalLeaf::computeHash).toList());
+        this(WithdrawalLeaves.copyOf(leaves));
+    }
+
+    public WithdrawalTree(WithdrawalLeaves leaves) {
+        this.leaves = leaves;
+        tree = new MerkleTree(MerkleDomain.WITHDRAWALS, leaves.asList().size(), leaves::hashLeaf);
+    }
+
+    public WithdrawalLeaves getLeaves() {
+        return leaves;
     }
 
     public Digest getRoot() {
@@ -30,9 +31,9 @@ public final class WithdrawalTree {
     /** Returns the proof of an account's leaf, or nothing if the account never withdrew. */
     public Optional<WithdrawalProof> createProof(long epoch, int accountId) {
         int index = Collections.binarySearch(
-                leaves, new WithdrawalLeaf(accountId, 1), Comparator.comparingInt(WithdrawalLeaf::accountId));
+                leaves.asList(), new WithdrawalLeaf(accountId, 1), Comparator.comparingInt(WithdrawalLeaf::accountId));
         return index < 0
                 ? Optional.empty()
-                : Optional.of(new WithdrawalProof(epoch, leaves.get(index), tree.createProof(index)));
+                : Optional.of(new WithdrawalProof(epoch, leaves.asList().get(index), tree.createProof(index)));
     }
 }

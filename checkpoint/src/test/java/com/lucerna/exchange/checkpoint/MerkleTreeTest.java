@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MerkleTreeTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 5, 6, 7, 8, 33})
+    @ValueSource(ints = {1, 2, 3, 5, 6, 7, 8, 33, 64, 65, 129, 200})
     void acceptsEachLeafOnlyAtItsIndexWithItsPath(int leafCount) {
         List<Digest> leaves = createLeaves(leafCount);
         var tree = new MerkleTree(MerkleDomain.STATE, leaves);
@@ -47,6 +47,13 @@ class MerkleTreeTest {
         String expectedRoot = hashHex("0202" + "02000000" + hashHex("0102" + first + second));
         assertThat(new WithdrawalTree(List.of(new WithdrawalLeaf(7, 9), new WithdrawalLeaf(8, 1))).getRoot())
                 .hasToString(expectedRoot);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"07000000", "070000000000000000000000", "ffffffff0100000000000000"})
+    void rejectsMalformedLeafData(String hex) {
+        assertThatThrownBy(() -> WithdrawalLeaves.wrapBytes(HexFormat.of().parseHex(hex)))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @Test

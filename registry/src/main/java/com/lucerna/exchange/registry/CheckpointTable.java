@@ -8,9 +8,9 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
-import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -53,8 +53,8 @@ final class CheckpointTable {
     }
 
     /** Adds a checkpoint whose signatures the caller has verified. */
-    void addCheckpoint(CheckpointSubmission submission) {
-        Checkpoint checkpoint = submission.certificate().checkpoint();
+    void addCheckpoint(CheckpointCertificate certificate, WithdrawalTree tree) {
+        Checkpoint checkpoint = certificate.checkpoint();
         checkRange("epoch", checkpoint.epoch(), 0, Long.MAX_VALUE);
         Optional<CheckpointCertificate> registered = findCheckpoint(checkpoint.epoch());
         if (registered.isPresent()) {
@@ -65,13 +65,13 @@ final class CheckpointTable {
             }
             return;
         }
-        checkVaultCoverage(checkpoint, submission.leaves());
-        WithdrawalTree tree = buildTree(checkpoint, submission.leaves());
+        checkVaultCoverage(checkpoint, tree.getLeaves().asList());
+        checkRoot(checkpoint, tree);
         if (checkpoint.epoch() > getLatestEpoch()) {
-            replaceLeaves(tree, submission.leaves());
+            replaceLeaves(tree);
         }
         var writer = new CanonicalWriter();
-        submission.certificate().writeTo(writer);
+        certificate.writeTo(writer);
         database.executeUpdate("INSERT INTO checkpoints VALUES (?, ?)", checkpoint.epoch(), writer.toBytes());
     }
 
@@ -118,28 +118,21 @@ final class CheckpointTable {
         }
     }
 
-    private static WithdrawalTree buildTree(Checkpoint checkpoint, List<WithdrawalLeaf> leaves) {
-        WithdrawalTree tree;
-        try {
-            tree = new WithdrawalTree(leaves);
-        } catch (IllegalArgumentException e) {
-            throw new RegistryRefusalException(RefusalCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
-        }
+    private static void checkRoot(Checkpoint checkpoint, WithdrawalTree tree) {
         if (!tree.getRoot().equals(checkpoint.withdrawalRoot())) {
             throw new RegistryRefusalException(
                     RefusalCode.INVALID_PROOF,
                     "the leaves have root=" + tree.getRoot() + ", expected=" + checkpoint.withdrawalRoot());
         }
-        return tree;
     }
 
-    private void replaceLeaves(WithdrawalTree tree, List<WithdrawalLeaf> leaves) {
+    private void replaceLeaves(WithdrawalTree tree) {
         String root = tree.getRoot().toString();
         database.executeUpdate("DELETE FROM latest_leaves WHERE withdrawal_root != ?", root);
         database.executeUpdate(
                 "INSERT OR IGNORE INTO latest_leaves VALUES (?, ?)",
                 root,
-                new CanonicalWriter().writeList(leaves, WithdrawalLeaf::writeTo).toBytes());
+                tree.getLeaves().toBytes());
         cachedTree = tree;
     }
 
@@ -151,7 +144,7 @@ final class CheckpointTable {
                             "SELECT leaves FROM latest_leaves WHERE withdrawal_root = ?",
                             root.toString())
                     .orElseThrow();
-            cachedTree = new WithdrawalTree(new CanonicalReader(leaves).readList(WithdrawalLeaf::readFrom));
+            cachedTree = new WithdrawalTree(WithdrawalLeaves.wrapBytes(leaves));
         }
         return cachedTree;
     }

@@ -10,6 +10,7 @@ import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.io.InputStream;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,7 @@ final class RegistryRoutes {
     }
 
     /** Returns the value of the response's body. */
-    Object handleRequest(String method, URI uri, byte[] body) {
+    Object handleRequest(String method, URI uri, InputStream body) {
         Matcher path = PATH.matcher(String.valueOf(uri.getRawPath()));
         String route = path.matches() ? method + " " + path.group(1) + (path.group(2) == null ? "" : "/{id}") : "";
         return switch (route) {
@@ -58,7 +59,7 @@ final class RegistryRoutes {
             case "POST claims" -> registry.claimWithdrawal(parseJson(body, WithdrawalProof.class));
             case "POST fundings" -> registry.fundAccounts(parseJson(body, FundingRequest.class));
             case "POST checkpoints" -> {
-                registry.postCheckpoint(parseJson(body, CheckpointSubmission.class));
+                postCheckpoint(body);
                 yield Map.of();
             }
             case "POST announcements" -> {
@@ -73,7 +74,12 @@ final class RegistryRoutes {
         };
     }
 
-    private static <T> T parseJson(byte[] json, Class<T> type) {
+    /** All operators post at the same moment, and the heap has space to decode the leaves of one. */
+    private synchronized void postCheckpoint(InputStream body) {
+        registry.postCheckpoint(parseJson(body, CheckpointSubmission.class));
+    }
+
+    private static <T> T parseJson(InputStream json, Class<T> type) {
         try {
             return Optional.ofNullable(RegistryJson.MAPPER.readValue(json, type))
                     .orElseThrow(() -> createInvalid("the body is null"));

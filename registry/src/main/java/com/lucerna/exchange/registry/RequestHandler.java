@@ -4,7 +4,8 @@ import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.transport.SourceQuota;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,7 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Map;
@@ -41,7 +42,9 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     static final int MAX_ANONYMOUS_BODY_BYTES = 64 << 10;
-    static final int MAX_BODY_BYTES = 64 << 20;
+
+    /** The leaves of all account ids are 64 MiB in base64. */
+    static final int MAX_BODY_BYTES = 65 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
 
@@ -56,7 +59,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable HttpRequest request;
 
     /** Null once the body is too large. The rest is read and discarded, so that the client gets the refusal. */
-    private @Nullable ByteArrayOutputStream body;
+    private @Nullable ByteBuf body;
 
     private @Nullable CompletableFuture<FullHttpResponse> answer;
     private @Nullable Future<?> timeout;
@@ -96,19 +99,19 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (message instanceof HttpRequest head) {
             request = head;
-            body = new ByteArrayOutputStream();
+            // It is on the heap, so it needs no release.
+            body = Unpooled.buffer(0, maxBodyBytes);
         }
         if (message instanceof HttpContent part && body != null) {
-            body.writeBytes(ByteBufUtil.getBytes(part.content()));
-            body = body.size() > maxBodyBytes ? null : body;
+            body = part.content().readableBytes() > body.maxWritableBytes() ? null : body.writeBytes(part.content());
         }
         if (message instanceof LastHttpContent && request != null) {
-            startAnswer(context, request, body == null ? null : body.toByteArray());
+            startAnswer(context, request, body == null ? null : new ByteBufInputStream(body));
             body = null;
         }
     }
 
-    private void startAnswer(ChannelHandlerContext context, HttpRequest head, byte @Nullable [] content) {
+    private void startAnswer(ChannelHandlerContext context, HttpRequest head, @Nullable InputStream content) {
 
         cancelTimeout();
         answer = scheduler.scheduleRequest(source, () -> answerRequest(head, content));
@@ -125,7 +128,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
                 context.executor());
     }
 
-    private FullHttpResponse answerRequest(HttpRequest head, byte @Nullable [] content) {
+    private FullHttpResponse answerRequest(HttpRequest head, @Nullable InputStream content) {
         try {
             if (content == null) {
                 throw new RegistryRefusalException(

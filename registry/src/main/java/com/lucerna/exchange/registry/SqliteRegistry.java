@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
@@ -99,9 +100,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public void postCheckpoint(CheckpointSubmission submission) {
+        // Hashing millions of leaves takes seconds, in which other requests may run.
+        var tree = new WithdrawalTree(submission.leaves());
         database.runInTransaction(() -> {
             clusters.confirmSigners(submission.certificate());
-            checkpoints.addCheckpoint(submission);
+            checkpoints.addCheckpoint(submission.certificate(), tree);
         });
     }
 

@@ -14,6 +14,7 @@ import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryStatus;
+import java.io.ByteArrayInputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -87,7 +88,8 @@ class RegistryRoutesTest {
     }
 
     private String sendRequest(String method, String uri, String body) {
-        return toJson(routes.handleRequest(method, URI.create(uri), body.getBytes(StandardCharsets.UTF_8)));
+        return toJson(routes.handleRequest(
+                method, URI.create(uri), new ByteArrayInputStream(body.getBytes(StandardCharsets.UTF_8))));
     }
 
     private static String toJson(Object value) {

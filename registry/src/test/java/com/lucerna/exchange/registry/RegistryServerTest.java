@@ -5,6 +5,14 @@ import static com.lucerna.exchange.registry.RegistryFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -69,6 +77,28 @@ class RegistryServerTest {
         assertThat(anonymous.getStatus().lastDepositNumber()).isZero();
         assertThat(createOperatorClient(server).fundAccounts(LARGE_REQUEST).lastDepositNumber())
                 .isEqualTo(5_000);
+    }
+
+    @Test
+    void registersACheckpointInWhichEveryAccountHasWithdrawn() {
+        int leafCount = Ledger.MAX_ACCOUNT_ID + 1;
+        var tree = new WithdrawalTree(WithdrawalLeaves.collectLeaves(
+                leafCount,
+                IntStream.range(0, leafCount)
+                        .mapToObj(id -> new WithdrawalLeaf(id, 1))
+                        .iterator()));
+        var checkpoint = new Checkpoint(
+                RegistryFixture.EXCHANGE_ID, 1, 1, 1, 1, Digest.ZERO, Digest.ZERO, tree.getRoot(), 1, leafCount);
+        HttpRegistry client = createOperatorClient(startServer(Role.REGISTRY, "127.0.0.1"));
+        client.fundAccounts(FundingRequest.createFaucetRequest(1, List.of(new Grant(1, 0, leafCount))));
+
+        client.postCheckpoint(new CheckpointSubmission(
+                new CheckpointCertificate(checkpoint, RegistryFixture.signStatement(checkpoint, 1, 0, 1)),
+                tree.getLeaves()));
+
+        WithdrawalProof proof =
+                client.findWithdrawalProof(Ledger.MAX_ACCOUNT_ID).orElseThrow();
+        assertThat(client.claimWithdrawal(proof).paidAmount()).isEqualTo(1);
     }
 
     @Test

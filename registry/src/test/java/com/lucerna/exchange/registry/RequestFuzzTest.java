@@ -12,6 +12,7 @@ import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +80,6 @@ class RequestFuzzTest {
     }
 
     private void postBody(String route, byte[] json) {
-        routes.handleRequest("POST", URI.create("/v1/" + route), json);
+        routes.handleRequest("POST", URI.create("/v1/" + route), new ByteArrayInputStream(json));
     }
 }

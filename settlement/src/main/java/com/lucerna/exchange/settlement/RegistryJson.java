@@ -1,8 +1,11 @@
 package com.lucerna.exchange.settlement;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.lucerna.exchange.checkpoint.FixedBytes;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -10,11 +13,12 @@ import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
-/** The JSON form of the API's types: record components by name, and digests, keys and signatures in hexadecimal. */
+/** The JSON form of the API's types: record components by name, digests, keys and signatures in hexadecimal, and withdrawal leaves in base64. */
 public final class RegistryJson {
     /** Rejects unknown, duplicate and missing fields, and fractional amounts. */
     public static final JsonMapper MAPPER = JsonMapper.builder()
             .addMixIn(FixedBytes.class, HexadecimalForm.class)
+            .addMixIn(WithdrawalLeaves.class, Base64Form.class)
             .addMixIn(FundingRequest.class, OptionalSignature.class)
             .addMixIn(ClusterRecord.class, OptionalSignature.class)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
@@ -28,6 +32,17 @@ public final class RegistryJson {
 
     @JsonSerialize(using = ToStringSerializer.class)
     private interface HexadecimalForm {}
+
+    @SuppressWarnings("UnusedMethod") // Jackson reads the annotations.
+    private interface Base64Form {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static WithdrawalLeaves wrapBytes(byte[] bytes) {
+            return WithdrawalLeaves.wrapBytes(bytes);
+        }
+
+        @JsonValue
+        byte[] toBytes();
+    }
 
     private interface OptionalSignature {
         @JsonSetter(nulls = Nulls.SET)

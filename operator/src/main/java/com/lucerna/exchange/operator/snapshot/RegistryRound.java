@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.snapshot;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
-import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -85,7 +85,7 @@ final class RegistryRound implements Runnable {
             registeredCertificates.add(registered.get());
             return;
         }
-        Optional<List<WithdrawalLeaf>> leaves = files.readLeaves(epoch);
+        Optional<WithdrawalLeaves> leaves = files.readLeaves(epoch);
         if (leaves.isEmpty()) {
             refusals.add("epoch=" + epoch + ": the leaves file is damaged, so another operator must post it");
             return;

@@ -4,11 +4,10 @@ import com.lucerna.exchange.checkpoint.CanonicalReader;
 import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
-import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -73,17 +72,17 @@ public final class SnapshotFiles {
         io.writeBytes(file, chunk.fileOffset(), source.byteArray(), chunk.length());
     }
 
-    Optional<List<WithdrawalLeaf>> readLeaves(long epoch) {
+    Optional<WithdrawalLeaves> readLeaves(long epoch) {
         return readChecksummed(getBaseName(epoch) + LEAVES).map(reader -> {
             reader.readTag(LEAVES_TAG);
-            return reader.readList(WithdrawalLeaf::readFrom);
+            return WithdrawalLeaves.wrapBytes(reader.readBytes());
         });
     }
 
-    void writeLeaves(long epoch, List<WithdrawalLeaf> leaves) {
+    void writeLeaves(long epoch, WithdrawalLeaves leaves) {
         writeChecksummed(
                 getBaseName(epoch) + LEAVES,
-                writer -> writer.writeString(LEAVES_TAG).writeList(leaves, WithdrawalLeaf::writeTo));
+                writer -> writer.writeString(LEAVES_TAG).writeBytes(leaves.toBytes()));
     }
 
     public void writeAtomically(String name, byte[] content) {

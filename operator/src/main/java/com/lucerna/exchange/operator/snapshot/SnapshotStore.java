@@ -8,7 +8,7 @@ import static com.lucerna.exchange.operator.snapshot.SnapshotFiles.getBaseName;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
-import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
@@ -130,7 +130,7 @@ final class SnapshotStore {
     }
 
     /** Turns the complete chunk file {@code chunkFileName} into a snapshot; a download has no {@code leaves}. */
-    void commitSnapshot(String chunkFileName, SnapshotManifest manifest, @Nullable List<WithdrawalLeaf> leaves) {
+    void commitSnapshot(String chunkFileName, SnapshotManifest manifest, @Nullable WithdrawalLeaves leaves) {
         long epoch = manifest.getEpoch();
         SnapshotManifest previous = manifests.get(epoch);
         if (previous != null && !previous.getCheckpoint().equals(manifest.getCheckpoint())) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.snapshot;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.engine.StateAudit;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
@@ -18,7 +19,7 @@ public final class StateEncoder {
     private final List<ChunkDescriptor> chunks = new ArrayList<>();
 
     /** A fully walked state. It may be signed only if it has no {@code violations}. */
-    public record EncodedState(SnapshotManifest manifest, List<WithdrawalLeaf> leaves, List<String> violations) {}
+    public record EncodedState(SnapshotManifest manifest, WithdrawalLeaves leaves, List<String> violations) {}
 
     public StateEncoder(FrozenEpoch epoch) {
         this.epoch = epoch;
@@ -44,9 +45,11 @@ public final class StateEncoder {
     /** Returns the result, once {@link #encodeNextChunk} has returned null. */
     public EncodedState finishEncoding(String exchangeId) {
         StateAudit audit = epoch.engine().getAudit();
-        List<WithdrawalLeaf> leaves = audit.withdrawalTotals().stream()
-                .map(total -> new WithdrawalLeaf(total.accountId(), total.amount()))
-                .toList();
+        var leaves = WithdrawalLeaves.collectLeaves(
+                audit.withdrawalTotals().size(),
+                audit.withdrawalTotals().stream()
+                        .map(total -> new WithdrawalLeaf(total.accountId(), total.amount()))
+                        .iterator());
         List<String> violations = new ArrayList<>(audit.violations());
         if (audit.withdrawnTotal() > audit.depositedTotal()) {
             violations.add(

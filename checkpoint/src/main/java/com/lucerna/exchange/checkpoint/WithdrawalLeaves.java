@@ -1,0 +1,80 @@
+package com.lucerna.exchange.checkpoint;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.AbstractList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.RandomAccess;
+
+/** The immutable leaves of one checkpoint, by ascending account id. There can be millions, so they share one array. */
+public final class WithdrawalLeaves {
+    private static final int LEAF_BYTES = Integer.BYTES + Long.BYTES;
+
+    private final ByteBuffer data;
+
+    private WithdrawalLeaves(byte[] bytes) {
+        if (bytes.length % LEAF_BYTES != 0) {
+            throw new IllegalArgumentException(
+                    "the leaves have length=" + bytes.length + ", which is no multiple of leafBytes=" + LEAF_BYTES);
+        }
+        data = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        int previousId = -1;
+        for (int index = 0; index < bytes.length / LEAF_BYTES; index++) {
+            int accountId = getLeaf(index).accountId();
+            if (accountId <= previousId) {
+                throw new IllegalArgumentException("account ids are not strictly increasing at leafIndex=" + index);
+            }
+            previousId = accountId;
+        }
+    }
+
+    /** Takes ownership of {@code bytes}, which have the form of {@link #toBytes()}. */
+    public static WithdrawalLeaves wrapBytes(byte[] bytes) {
+        return new WithdrawalLeaves(bytes);
+    }
+
+    public static WithdrawalLeaves copyOf(List<WithdrawalLeaf> leaves) {
+        return collectLeaves(leaves.size(), leaves.iterator());
+    }
+
+    /** Takes the first {@code leafCount} of {@code leaves}, and keeps no object for any of them. */
+    public static WithdrawalLeaves collectLeaves(int leafCount, Iterator<WithdrawalLeaf> leaves) {
+        ByteBuffer target = ByteBuffer.allocate(leafCount * LEAF_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        while (target.hasRemaining()) {
+            WithdrawalLeaf leaf = leaves.next();
+            target.putInt(leaf.accountId()).putLong(leaf.withdrawnTotal());
+        }
+        return new WithdrawalLeaves(target.array());
+    }
+
+    /** Returns the data of all leaves, one after the other. */
+    public byte[] toBytes() {
+        return data.array().clone();
+    }
+
+    public List<WithdrawalLeaf> asList() {
+        return new LeafList();
+    }
+
+    Digest hashLeaf(int leafIndex) {
+        return MerkleDomain.WITHDRAWALS.hashLeaf(data.slice(leafIndex * LEAF_BYTES, LEAF_BYTES));
+    }
+
+    private WithdrawalLeaf getLeaf(int leafIndex) {
+        int offset = leafIndex * LEAF_BYTES;
+        return new WithdrawalLeaf(data.getInt(offset), data.getLong(offset + Integer.BYTES));
+    }
+
+    private final class LeafList extends AbstractList<WithdrawalLeaf> implements RandomAccess {
+        @Override
+        public WithdrawalLeaf get(int index) {
+            return getLeaf(index);
+        }
+
+        @Override
+        public int size() {
+            return data.capacity() / LEAF_BYTES;
+        }
+    }
+}
