@@ -136,8 +136,8 @@
   <sbe:message name="PeerStatus" id="200">
     <field name="timeMs" id="1" type="int64"/>
     <field name="canLead" id="2" type="Flag"/>
-    <field name="position" id="3" type="int64" description="Of the sender's state, or of the snapshot that it loads"/>
-    <field name="maxReplayEntryCount" id="4" type="int64" description="Loading a snapshot is quicker than replaying more"/>
+    <field name="position" id="3" type="int64" description="Of the sender's state, or 0 while it has none"/>
+    <field name="targetPosition" id="4" type="int64" description="From the leader: the receiver should load a snapshot at or after it; or 0"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -47,7 +47,7 @@ public final class CanonicalWriter {
         return Arrays.copyOf(buffer.byteArray(), length);
     }
 
-    private CanonicalWriter appendBytes(byte[] value) {
+    CanonicalWriter appendBytes(byte[] value) {
         buffer.putBytes(length, value);
         length += value.length;
         return this;

@@ -48,6 +48,15 @@ public final class WithdrawalLeaves {
         return new WithdrawalLeaves(target.array());
     }
 
+    public static WithdrawalLeaves readFrom(CanonicalReader reader) {
+        return new WithdrawalLeaves(
+                reader.readFixed(Math.clamp((long) reader.readInt() * LEAF_BYTES, -1, Integer.MAX_VALUE)));
+    }
+
+    public void writeTo(CanonicalWriter writer) {
+        writer.writeInt(asList().size()).appendBytes(data.array());
+    }
+
     /** Returns the data of all leaves, one after the other. */
     public byte[] toBytes() {
         return data.array().clone();

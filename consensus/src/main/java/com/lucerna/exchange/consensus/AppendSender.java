@@ -48,7 +48,10 @@ final class AppendSender {
     }
 
     private boolean canSendEntries(FollowerProgress follower) {
-        return !follower.isProbing && follower.nextIndex <= log.getLastIndex() && !follower.window.isFull();
+        return !follower.isProbing
+                && (follower.isVoter || follower.nextIndex > follower.deferredIndex)
+                && follower.nextIndex <= log.getLastIndex()
+                && !follower.window.isFull();
     }
 
     /** Returns whether an empty request would let the follower commit further. */

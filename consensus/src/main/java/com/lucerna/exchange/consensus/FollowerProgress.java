@@ -25,6 +25,9 @@ final class FollowerProgress {
     /** The index of the present incarnation's REJOIN entry, or 0. */
     long rejoinIndex;
 
+    /** See {@link RaftNode#deferCatchUp}. */
+    long deferredIndex;
+
     long nextGrantNs;
     long lastReplyNs;
     long nextHeartbeatNs;

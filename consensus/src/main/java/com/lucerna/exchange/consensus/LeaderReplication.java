@@ -44,6 +44,7 @@ final class LeaderReplication {
             follower.startProbing(log.getLastIndex() + 1);
             // Most followers match, so the first entry goes out without a round trip of probing.
             follower.isProbing = false;
+            follower.deferredIndex = 0;
             follower.lastReplyNs = state.getNowNs();
             follower.nextHeartbeatNs = state.getNowNs();
         }

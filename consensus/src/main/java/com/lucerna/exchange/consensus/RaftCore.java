@@ -268,6 +268,11 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
+    public void deferCatchUp(int peerId, long minIndex) {
+        leader.getFollower(peerId).deferredIndex = minIndex;
+    }
+
+    @Override
     public long getIncarnation() {
         return state.incarnation;
     }

@@ -72,6 +72,12 @@ public interface RaftNode {
     /** On the leader, returns whether the latest incarnation of {@code peerId} has reported that it is recovered. */
     boolean isVoter(int peerId);
 
+    /**
+     * On the leader, sends only heartbeats to {@code peerId} while it is no voter and its log ends before
+     * {@code minIndex}, because it is about to install a later snapshot. 0 or a new term ends that.
+     */
+    void deferCatchUp(int peerId, long minIndex);
+
     /** Returns the random id of this start of the node. */
     long getIncarnation();
 

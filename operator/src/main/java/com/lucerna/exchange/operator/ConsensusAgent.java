@@ -156,7 +156,7 @@ final class ConsensusAgent implements Agent {
                 : new LogImporter(spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
         witnesses = new CommitWitnesses(raft, log, replica);
-        catchUp = new CatchUpPlanner(spec, replica, restorer, snapshots);
+        catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
         orderPort = new OrderPort(spec, raft, sequencer, witnesses, coordinator::requestAbort, clock.nanoTime());
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, environment.getWaker(AgentRole.FEED));
@@ -298,6 +298,7 @@ final class ConsensusAgent implements Agent {
             for (int peerId = 0; peerId < spec.getOperatorCount(); peerId++) {
                 sendPeerStatus(peerId);
             }
+            catchUp.expireTarget(nowNs);
             isLogSpaceLow.set(logSpace.isLow());
             pruneLog();
             coordinator.certifyAbortIfDue();
@@ -309,7 +310,7 @@ final class ConsensusAgent implements Agent {
         peers.beginMessage(peerStatusEncoder)
                 .timeMs(logClock.getWallTimeMs())
                 .position(catchUp.getPosition())
-                .maxReplayEntryCount(catchUp.getMaxReplayEntryCount())
+                .targetPosition(catchUp.getTargetPosition(peerId))
                 .canLead(FrameWriter.toFlag(isElectable && !logSpace.isClosedToPins()));
         peers.sendMessage(peerId, peerStatusEncoder);
     }
@@ -392,10 +393,8 @@ final class ConsensusAgent implements Agent {
 
         private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
             logClock.recordPeerTime(peerId, status.timeMs());
-            catchUp.expediteSaveIfBehind(status.position());
-            if (peerId == raft.getLeaderId()) {
-                catchUp.onLeaderStatus(status.position(), status.maxReplayEntryCount());
-            } else if (sequencer.isAccepting() && catchUp.isEarlyCheckpointDue(peerId, status.position())) {
+            if (catchUp.applyPeerStatus(
+                    peerId, status.position(), status.targetPosition(), sequencer.isAccepting(), clock.nanoTime())) {
                 LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
                 coordinator.requestEpochEnd();
             }

@@ -127,12 +127,11 @@ final class CheckpointTable {
     }
 
     private void replaceLeaves(WithdrawalTree tree) {
+        var writer = new CanonicalWriter();
+        tree.getLeaves().writeTo(writer);
         String root = tree.getRoot().toString();
         database.executeUpdate("DELETE FROM latest_leaves WHERE withdrawal_root != ?", root);
-        database.executeUpdate(
-                "INSERT OR IGNORE INTO latest_leaves VALUES (?, ?)",
-                root,
-                tree.getLeaves().toBytes());
+        database.executeUpdate("INSERT OR IGNORE INTO latest_leaves VALUES (?, ?)", root, writer.toBytes());
         cachedTree = tree;
     }
 
@@ -144,7 +143,7 @@ final class CheckpointTable {
                             "SELECT leaves FROM latest_leaves WHERE withdrawal_root = ?",
                             root.toString())
                     .orElseThrow();
-            cachedTree = new WithdrawalTree(WithdrawalLeaves.wrapBytes(leaves));
+            cachedTree = new WithdrawalTree(WithdrawalLeaves.readFrom(new CanonicalReader(leaves)));
         }
         return cachedTree;
     }

@@ -1,36 +1,77 @@
 package com.lucerna.exchange.operator.command;
 
-import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.transport.cpu.CpuDemand;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * Derives an operator's need for CPUs from its role. A new cluster restores, replays and compiles on about ten CPUs, up
- * to and just after the handoff. On a shared host the old cluster's polling threads would otherwise hold those.
+ * Derives an operator's need for CPUs. It restores, replays and compiles on several of them after its start, and a new
+ * cluster compiles again at the handoff. On a shared host other processes' polling threads would otherwise hold those.
  */
 final class CpuDemandTracker {
+    /** An operator that cannot catch up must not slow the host's other servers for good. */
+    private static final long MAX_START_NS = TimeUnit.SECONDS.toNanos(60);
+
     /** For the compiler, which has new paths to compile once the cluster serves clients. */
-    private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long HANDOFF_LEAD_MS = 3000;
+    private static final long MAX_STANDBY_LAG_MS = 1000;
 
     private final NanoClock clock;
-    private boolean isTakingOver;
-    private long lastInactiveNs;
+    private final long startNs;
+    private boolean hasCaughtUp;
+    private long settledNs;
 
-    CpuDemandTracker(boolean hasSourceCluster, NanoClock clock) {
-        this.clock = clock;
-        isTakingOver = hasSourceCluster;
-        lastInactiveNs = clock.nanoTime();
+    /** What an operator is doing. */
+    enum Stage {
+        CATCHING_UP,
+        STANDING_BY,
+        TAKING_OVER,
+        SERVING,
+        RETIRED
     }
 
-    CpuDemand updateDemand(OperatorRole role) {
-        if (role == OperatorRole.RECOVERING || role == OperatorRole.STANDBY) {
-            lastInactiveNs = clock.nanoTime();
+    CpuDemandTracker(NanoClock clock) {
+        this.clock = clock;
+        startNs = clock.nanoTime();
+        settledNs = startNs;
+    }
+
+    static Stage findStage(OperatorReport report) {
+        return switch (report.role()) {
+            case RETIRED -> Stage.RETIRED;
+            case RECOVERING -> Stage.CATCHING_UP;
+            case STANDBY -> findStandbyStage(report);
+            default -> Stage.SERVING;
+        };
+    }
+
+    private static Stage findStandbyStage(OperatorReport report) {
+        OperatorReport.Handoff handoff = report.handoff();
+        OperatorReport.Execution execution = report.execution();
+        if (handoff.importLagMs() < 0 || handoff.importLagMs() > MAX_STANDBY_LAG_MS) {
+            return Stage.CATCHING_UP;
         }
-        isTakingOver &= clock.nanoTime() - lastInactiveNs < SETTLING_NS;
-        if (role == OperatorRole.RETIRED) {
+        long remainingEpochCount = handoff.handoffEpoch() - report.epoch();
+        boolean isHandoffNear = remainingEpochCount == 0
+                || (remainingEpochCount == 1 && execution.nextEpochEndTimeMs() - execution.timeMs() < HANDOFF_LEAD_MS);
+        return handoff.phase().isPending() && isHandoffNear ? Stage.TAKING_OVER : Stage.STANDING_BY;
+    }
+
+    CpuDemand updateDemand(Stage stage) {
+        long nowNs = clock.nanoTime();
+        hasCaughtUp |= stage != Stage.CATCHING_UP;
+        if (stage == Stage.TAKING_OVER) {
+            settledNs = nowNs + SETTLING_NS;
+        }
+        if (stage == Stage.RETIRED) {
             return CpuDemand.BACKGROUND;
         }
-        return isTakingOver ? CpuDemand.THROUGHPUT : CpuDemand.LATENCY;
+        if (nowNs - settledNs < 0 || (!hasCaughtUp && nowNs - startNs < MAX_START_NS)) {
+            return CpuDemand.THROUGHPUT;
+        }
+        return stage == Stage.STANDING_BY ? CpuDemand.BACKGROUND : CpuDemand.LATENCY;
     }
 }

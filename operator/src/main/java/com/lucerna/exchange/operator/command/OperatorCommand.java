@@ -6,6 +6,8 @@ import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.cpu.CpuDemand;
+import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ public class OperatorCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public final Integer call() throws InterruptedException {
+        CpuPlacement.setDemandSupplier(() -> CpuDemand.THROUGHPUT);
         Logging.enableServerLogs();
         Deployment deployment = deploymentOption.loadDeployment();
         var server = new OperatorServer(deployment, generation, operatorId, createEngineDecorator(deployment));

@@ -57,9 +57,7 @@ final class OperatorServer {
                 cluster.sourceGeneration() == 0 ? null : deployment.loadCluster(cluster.sourceGeneration()),
                 operatorId,
                 deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT));
-        var cpuDemand = new CpuDemandTracker(spec.sourceCluster() != null, SystemNanoClock.INSTANCE);
-        CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(OperatorRole.RECOVERING));
-        WarmUp.prepareRarePaths();
+
         String name = Deployment.getOperatorName(generation, operatorId);
         LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
         TlsCredentials credentials = TlsCredentials.load(deployment, name);
@@ -96,8 +94,8 @@ final class OperatorServer {
                         new SplittableRandom(new SecureRandom().nextLong()),
                         engineDecorator,
                         metrics));
-        CpuPlacement.setDemandSupplier(
-                () -> cpuDemand.updateDemand(node.getReport().role()));
+        var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
+        CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
     }
 
     private AgentLoop getLoop(AgentRole role) {
@@ -116,6 +114,7 @@ final class OperatorServer {
         writerLoop.start(log.getWriterAgent());
         backgroundLoop.start(log.getBackgroundAgent());
         node.getAgents().forEach((role, agent) -> getLoop(role).start(agent));
+        WarmUp.startWarmUp();
         return telemetry;
     }
 

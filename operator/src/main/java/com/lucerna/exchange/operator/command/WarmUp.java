@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.jar.JarFile;
 import java.util.zip.ZipEntry;
@@ -13,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs, at start, the first use of code that would otherwise first run inside a checkpoint stall, a failover or a
+ * Runs, beside the start, the first use of code that would otherwise first run inside a checkpoint stall, a failover or a
  * handoff. Loading and linking one class from the jar takes about a millisecond.
  */
 final class WarmUp {
@@ -23,26 +22,20 @@ final class WarmUp {
             List.of("operator/", "consensus/", "engine/", "protocol/", "storage/", "transport/");
     private static final String CLASS_SUFFIX = ".class";
 
-    /** The cluster lacks this operator's vote meanwhile, so on busy cores the warm-up continues in the background. */
-    private static final Duration MAX_COMPILER_WAIT = Duration.ofSeconds(3);
-
     private WarmUp() {}
 
-    /** Does nothing with {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency. */
-    static void prepareRarePaths() {
+    /**
+     * Returns at once, because the cluster lacks this operator's vote until it has started. Does nothing with
+     * {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency.
+     */
+    static void startWarmUp() {
         if ("false".equals(System.getProperty("lucerna.warmup"))) {
             return;
         }
-        loadClasses();
-        try {
-            Thread.ofPlatform()
-                    .name("compiler-warm-up")
-                    .daemon()
-                    .start(Engines::warmUpCompiler)
-                    .join(MAX_COMPILER_WAIT);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            loadClasses();
+            Engines.warmUpCompiler();
+        });
     }
 
     private static void loadClasses() {

@@ -66,11 +66,10 @@ record StoredSnapshot(Path directory, String baseName, SnapshotManifest manifest
     }
 
     RestoredEpoch loadState() {
-        try (var decoder = new StateDecoder(
-                manifest.header(),
-                rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion))) {
+        try (var decoder = new StateDecoder(Engines.startRestore(
+                OperatorNode.SIGNATURE_VERIFIER, manifest.getCheckpoint().rulesVersion()))) {
             readChunks(manifest.chunks(), (chunk, buffer) -> decoder.addChunk(buffer, chunk.length()));
-            return decoder.finishRestore();
+            return decoder.finishRestore(manifest.header().address());
         }
     }
 

@@ -1,84 +1,195 @@
 package com.lucerna.exchange.operator.replica;
 
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Bounds the replay of an operator that returns late in a long epoch. The leader ends the epoch early, and that operator
- * loads the new snapshot once it is certified. Each side does so once until the operator has caught up, so that a slow
- * one still finishes.
+ * Bounds the replay of an operator that is far behind. The leader names a recent target position, and ends the epoch early
+ * unless a checkpoint lies beyond it. That operator loads this checkpoint and no older one. A peer gets one target until
+ * it has caught up, so that a slow one still finishes.
  */
 public final class CatchUpPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUpPlanner.class);
+    private static final long STATUS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The longest wait for a certificate while the leader is not saving. */
+    private static final long CERTIFICATE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** After this a peer gets the old log anyway, so that one that cannot load a snapshot still becomes a voter. */
+    private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(60);
+
     private final long minLimitBytes;
+    private final RaftNode raft;
     private final Replica replica;
     private final StateRestorer restorer;
     private final SnapshotService snapshots;
-    private final boolean[] hasEndedEpochForPeer;
-    private boolean hasSkipped;
+    private final List<Peer> peers;
+    private long leaderStatusNs;
+    private long skippedTargetPosition;
 
-    public CatchUpPlanner(OperatorSpec spec, Replica replica, StateRestorer restorer, SnapshotService snapshots) {
+    private static final class Peer {
+        long position;
+        long statusNs;
+
+        /** This operator's position when the previous status arrived. */
+        long previousOwnPosition;
+
+        /** 0 while the peer needs no snapshot. */
+        long targetPosition;
+
+        long targetTerm;
+        long targetNs;
+        long deferredIndex;
+        long certificateDeadlineNs;
+        boolean hasEndedEpoch;
+        boolean isTargetPublished;
+        boolean isCatchingUp;
+    }
+
+    public CatchUpPlanner(
+            OperatorSpec spec, RaftNode raft, Replica replica, StateRestorer restorer, SnapshotService snapshots) {
+        this.raft = raft;
         this.replica = replica;
         this.restorer = restorer;
         this.snapshots = snapshots;
         minLimitBytes = spec.settings().catchUpReplayBytes();
-        hasEndedEpochForPeer = new boolean[spec.getOperatorCount()];
+        peers = Stream.generate(Peer::new).limit(spec.getOperatorCount()).toList();
     }
 
-    /** Returns the input position of the state, or of the snapshot that is being loaded; 0 if neither is known. */
+    /** Returns the input position of the state, or 0 while there is none. */
     public long getPosition() {
-        return replica.isLoaded()
-                ? replica.getCommittedState().getPosition()
-                : snapshots.getStatus().loadingPosition();
+        return replica.isLoaded() ? replica.getCommittedState().getPosition() : 0;
     }
 
-    /** Returns the number of entries whose replay takes about as long as loading a snapshot. */
-    public long getMaxReplayEntryCount() {
-        return Math.max(minLimitBytes, snapshots.getStatus().lastSnapshotBytes() / 2) / replica.getMeanEntryBytes();
+    /** Returns the lowest input position of the snapshot that a peer should load, or 0. */
+    public long getTargetPosition(int peerId) {
+        Peer peer = peers.get(peerId);
+        return peer.isTargetPublished && peer.targetTerm == raft.getTerm() ? peer.targetPosition : 0;
     }
 
     public void resetPeer(int peerId) {
-        hasEndedEpochForPeer[peerId] = false;
+        peers.get(peerId).targetPosition = 0;
     }
 
-    /** On every operator, since a certificate needs a majority's saves. */
-    public void expediteSaveIfBehind(long peerPosition) {
-        if (getPosition() - peerPosition > getMaxReplayEntryCount()) {
+    /**
+     * Takes a peer's status, and returns whether the present epoch should end now.
+     *
+     * @param isAccepting whether this operator takes orders, and so can end an epoch
+     */
+    public boolean applyPeerStatus(int peerId, long position, long targetPosition, boolean isAccepting, long nowNs) {
+        Peer peer = peers.get(peerId);
+        peer.position = position;
+        peer.statusNs = nowNs;
+        if (!isCurrent(peer)) {
+            // On every operator, since a certificate needs a majority's saves.
             snapshots.expediteSave();
         }
-    }
-
-    /** On the leader, returns whether the present epoch should end now for a peer at {@code peerPosition}. */
-    public boolean isEarlyCheckpointDue(int peerId, long peerPosition) {
-        long replayStartLimit = getPosition() - getMaxReplayEntryCount();
-        if (peerPosition >= replayStartLimit) {
-            hasEndedEpochForPeer[peerId] = false;
-        } else if (replica.getEpochStartPosition() < replayStartLimit
-                && !hasEndedEpochForPeer[peerId]
-                && !isCheckpointInProgress()) {
-            hasEndedEpochForPeer[peerId] = true;
-            return true;
+        if (peerId == raft.getLeaderId()) {
+            leaderStatusNs = nowNs;
+            followTarget(targetPosition);
         }
-        return false;
-    }
-
-    /** An engine takes no snapshot while its last one is being saved. */
-    private boolean isCheckpointInProgress() {
-        SnapshotStatus status = snapshots.getStatus();
-        return status.isSaving() || status.savedEpoch() > status.certifiedEpoch();
-    }
-
-    /** On a follower, restores a certified snapshot that is further ahead than the leader's limit. */
-    public void onLeaderStatus(long leaderPosition, long maxReplayEntryCount) {
-        SnapshotStatus status = snapshots.getStatus();
-        long position = getPosition();
-        if (leaderPosition - position <= maxReplayEntryCount) {
-            hasSkipped &= !replica.isLoaded();
-        } else if (!hasSkipped
-                && (replica.isLoaded() || position > 0)
-                && status.certifiedPosition() - position > maxReplayEntryCount) {
-            hasSkipped = true;
-            restorer.requestNewestSnapshot("the checkpoint of epoch=" + status.certifiedEpoch() + " is far ahead");
+        if (raft.getRole() != RaftRole.LEADER) {
+            return false;
         }
+        logIfCaughtUp(peer, nowNs);
+        updateTarget(peer, nowNs);
+        boolean isEpochEndDue = publishTarget(peer, isAccepting, nowNs);
+        boolean isDeferred = peer.isTargetPublished && position == 0 && nowNs - peer.targetNs < MAX_DEFERRAL_NS;
+        raft.deferCatchUp(peerId, isDeferred ? peer.deferredIndex : 0);
+        return isEpochEndDue;
+    }
+
+    /** Ends the wait for the checkpoint of a leader that has fallen silent. Call it periodically. */
+    public void expireTarget(long nowNs) {
+        if (nowNs - leaderStatusNs > STATUS_TIMEOUT_NS) {
+            snapshots.setAwaitedPosition(0);
+        }
+    }
+
+    private void followTarget(long targetPosition) {
+        snapshots.setAwaitedPosition(targetPosition);
+        if (replica.isLoaded() && getPosition() < targetPosition && targetPosition != skippedTargetPosition) {
+            skippedTargetPosition = targetPosition;
+            restorer.requestRestore(0, "the leader's targetPosition=" + targetPosition + " is far ahead");
+        }
+    }
+
+    private void logIfCaughtUp(Peer peer, long nowNs) {
+        if (peer.isCatchingUp && peer.position >= peer.previousOwnPosition) {
+            peer.isCatchingUp = false;
+            LOG.info(
+                    "Operator id={} has caught up: durationMs={}",
+                    peers.indexOf(peer),
+                    TimeUnit.NANOSECONDS.toMillis(nowNs - peer.targetNs));
+        }
+        peer.previousOwnPosition = getPosition();
+    }
+
+    /** A peer that has a state gives it up only if it is twice as far behind as the target. */
+    private void updateTarget(Peer peer, long nowNs) {
+        long replayCount = getMaxReplayEntryCount();
+        if (isCurrent(peer) || peer.targetTerm != raft.getTerm()) {
+            peer.targetPosition = 0;
+        }
+        if (peer.targetPosition == 0 && getPosition() - peer.position > 2 * replayCount) {
+            peer.targetPosition = getPosition() - replayCount;
+            peer.targetTerm = raft.getTerm();
+            peer.targetNs = nowNs;
+            peer.deferredIndex = Math.max(0, replica.getSubmittedIndex() - 2 * replayCount);
+            peer.certificateDeadlineNs = nowNs + CERTIFICATE_TIMEOUT_NS;
+            peer.hasEndedEpoch = false;
+            peer.isCatchingUp = true;
+            LOG.info(
+                    "Operator id={} should load a snapshot at or after position={}",
+                    peers.indexOf(peer),
+                    peer.targetPosition);
+        }
+    }
+
+    /** Publishes a target only while its checkpoint exists or can be expected, and returns whether to end the epoch for it. */
+    private boolean publishTarget(Peer peer, boolean isAccepting, long nowNs) {
+        SnapshotStatus status = snapshots.getStatus();
+        peer.isTargetPublished = peer.position < peer.targetPosition;
+        if (!peer.isTargetPublished || status.certifiedPosition() >= peer.targetPosition) {
+            return false;
+        }
+        if (status.isSaving()) {
+            peer.certificateDeadlineNs = nowNs + CERTIFICATE_TIMEOUT_NS;
+        }
+        boolean canCertify = isAccepting && hasCurrentMajority(nowNs);
+        peer.isTargetPublished = canCertify && nowNs - peer.certificateDeadlineNs < 0;
+        // An engine takes no snapshot while its last one is being saved.
+        boolean isCheckpointInProgress = status.isSaving() || status.savedEpoch() > status.certifiedEpoch();
+        boolean isEpochEndDue = canCertify
+                && !peer.hasEndedEpoch
+                && !isCheckpointInProgress
+                && replica.getEpochStartPosition() < peer.targetPosition;
+        peer.hasEndedEpoch |= isEpochEndDue;
+        return isEpochEndDue;
+    }
+
+    /** Otherwise clients wait for the lagging peer, which should then load whatever exists. */
+    private boolean hasCurrentMajority(long nowNs) {
+        long currentCount = peers.stream()
+                .filter(peer -> peer.position > 0 && isCurrent(peer) && nowNs - peer.statusNs < STATUS_TIMEOUT_NS)
+                .count();
+        return currentCount + 1 > peers.size() / 2;
+    }
+
+    private boolean isCurrent(Peer peer) {
+        return getPosition() - peer.position <= getMaxReplayEntryCount();
+    }
+
+    /** Returns the number of entries whose replay takes about as long as saving a snapshot. */
+    private long getMaxReplayEntryCount() {
+        return Math.max(minLimitBytes, snapshots.getStatus().lastSnapshotBytes() / 2) / replica.getMeanEntryBytes();
     }
 }

@@ -83,15 +83,6 @@ public final class StateRestorer {
         isPositionBeyondBase = true;
     }
 
-    /** Chooses a snapshot again. A restore in progress keeps its minimums. */
-    void requestNewestSnapshot(String reason) {
-        if (replica.isLoaded()) {
-            requestRestore(0, reason);
-        } else if (requestedReason == null) {
-            requestedReason = reason;
-        }
-    }
-
     public int maintainState(long nowNs) {
         if (replica.isLoaded()) {
             checkState(nowNs);

@@ -15,13 +15,19 @@ public interface SnapshotService {
     void expediteSave();
 
     /**
+     * Makes a restore wait for a certified snapshot at or after {@code minPosition}, and load its draft meanwhile. 0 ends
+     * the wait, and the restore takes the newest snapshot that exists.
+     */
+    void setAwaitedPosition(long minPosition);
+
+    /**
      * Allows signatures on snapshots up to this input position; 0 allows none, as during recovery. Called in every duty
      * cycle. A snapshot is signed only if its cluster state also names this operator's generation.
      */
     void setSignablePosition(long position);
 
     /**
-     * Abandons any save or restore in progress and restores the newest acceptable snapshot that a majority signed: a
+     * Abandons any save or earlier request, and restores the newest acceptable snapshot that a majority signed: a
      * local one if possible, otherwise one fetched from the peers or, in a cluster that has none, from the source
      * cluster. It keeps trying until one exists. The result is empty, which means the genesis state, only in the first
      * cluster, if both minimums are 0 and there is no such local snapshot. The caller polls the future.

@@ -126,12 +126,13 @@ final class Certifier {
         }
     }
 
-    PeerSummary createSummary() {
+    PeerSummary createSummary(List<SnapshotDraft> drafts) {
         return new PeerSummary(
                 store.getManifests().stream().map(SnapshotManifest::header).toList(),
                 List.copyOf(ownVotes.values()),
                 store.getRelevantCertificates(),
-                List.copyOf(ownAbortVotes));
+                List.copyOf(ownAbortVotes),
+                drafts);
     }
 
     private boolean isCertificateNeeded(long epoch) {

@@ -15,13 +15,15 @@ import java.util.List;
  *
  * @param snapshots the snapshots that are durable on the sender
  * @param votes the sender's signatures on checkpoints that it computed since its last restore
+ * @param drafts the snapshot that the sender is saving, if any
  */
 record PeerSummary(
         List<SnapshotHeader> snapshots,
         List<Vote<Checkpoint>> votes,
         List<CheckpointCertificate> certificates,
-        List<Vote<Abort>> abortVotes) {
-    static final PeerSummary EMPTY = new PeerSummary(List.of(), List.of(), List.of(), List.of());
+        List<Vote<Abort>> abortVotes,
+        List<SnapshotDraft> drafts) {
+    static final PeerSummary EMPTY = new PeerSummary(List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** One member's signature on a statement. */
     record Vote<T extends Signable>(T statement, MemberSignature signature) {
@@ -36,12 +38,14 @@ record PeerSummary(
                 reader.readList(SnapshotHeader::readFrom),
                 reader.readList(input -> new Vote<>(Checkpoint.readFrom(input), MemberSignature.readFrom(input))),
                 reader.readList(CheckpointCertificate::readFrom),
-                reader.readList(input -> new Vote<>(Abort.readFrom(input), MemberSignature.readFrom(input))));
+                reader.readList(input -> new Vote<>(Abort.readFrom(input), MemberSignature.readFrom(input))),
+                reader.readList(SnapshotDraft::readFrom));
     }
 
     void writeTo(CanonicalWriter writer) {
         writer.writeList(snapshots, SnapshotHeader::writeTo).writeList(votes, Vote::writeTo);
         writer.writeList(certificates, CheckpointCertificate::writeTo).writeList(abortVotes, Vote::writeTo);
+        writer.writeList(drafts, SnapshotDraft::writeTo);
     }
 
     boolean hasSnapshot(Checkpoint checkpoint) {

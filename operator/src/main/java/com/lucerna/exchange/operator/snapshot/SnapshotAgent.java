@@ -65,10 +65,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         var files = new SnapshotFiles(context.volume(), io);
         store = new SnapshotStore(context, files);
         successor = new SuccessorMarker(context.volume(), files);
-        server = new SnapshotServer(context, store, io);
+
         certifier = new Certifier(context, store, peers);
         publisher = new RegistryPublisher(context, store, certifier);
         saver = new SnapshotSaver(context, store, certifier);
+        server = new SnapshotServer(context, store, saver, io);
         restorer = new SnapshotRestorer(context, store, io, peers, publisher);
         ioErrorCount = context.metrics().createCounter("snapshot_io_errors", "I/O errors on the snapshot volume");
         for (ClusterMember member : context.cluster().members()) {
@@ -98,6 +99,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     @Override
     public void expediteSave() {
         isSaveUrgent.set(true);
+    }
+
+    @Override
+    public void setAwaitedPosition(long minPosition) {
+        restorer.setAwaitedPosition(minPosition);
     }
 
     @Override
@@ -265,7 +271,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             updatePrunableIndex();
             disconnectRetiredSource();
         } finally {
-            server.publishSummary(certifier.createSummary());
+            server.publishSummary(certifier.createSummary(saver.listDrafts()));
             publishStatus();
         }
     }

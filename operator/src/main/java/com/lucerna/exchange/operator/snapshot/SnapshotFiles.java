@@ -75,14 +75,12 @@ public final class SnapshotFiles {
     Optional<WithdrawalLeaves> readLeaves(long epoch) {
         return readChecksummed(getBaseName(epoch) + LEAVES).map(reader -> {
             reader.readTag(LEAVES_TAG);
-            return WithdrawalLeaves.wrapBytes(reader.readBytes());
+            return WithdrawalLeaves.readFrom(reader);
         });
     }
 
     void writeLeaves(long epoch, WithdrawalLeaves leaves) {
-        writeChecksummed(
-                getBaseName(epoch) + LEAVES,
-                writer -> writer.writeString(LEAVES_TAG).writeBytes(leaves.toBytes()));
+        writeChecksummed(getBaseName(epoch) + LEAVES, writer -> leaves.writeTo(writer.writeString(LEAVES_TAG)));
     }
 
     public void writeAtomically(String name, byte[] content) {

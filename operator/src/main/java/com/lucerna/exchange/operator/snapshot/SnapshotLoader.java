@@ -1,9 +1,7 @@
 package com.lucerna.exchange.operator.snapshot;
 
 import com.lucerna.exchange.operator.service.RestoredEpoch;
-import com.lucerna.exchange.storage.VolumeFile;
 import java.io.UncheckedIOException;
-import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,34 +18,28 @@ final class SnapshotLoader implements AutoCloseable {
     private final SnapshotManifest manifest;
     private final boolean isDownload;
     private final SnapshotStore store;
-    private final BlockIo io;
-    private final VolumeFile file;
-    private final StateDecoder decoder;
+    private final LoadTarget target;
     private final ChunkFetcher fetcher;
-    private final Pacer writePacer;
     private final ExpandableArrayBuffer readBuffer = new ExpandableArrayBuffer();
-    private int nextIndex;
     private int fetchedCount;
     private boolean isFetching;
 
+    /** Takes ownership of {@code target}, which has loaded the first chunks of {@code manifest}, or none. */
     SnapshotLoader(
-            SnapshotContext context,
-            SnapshotStore store,
-            BlockIo io,
-            List<SnapshotPeer> peers,
             SnapshotManifest manifest,
-            boolean isDownload) {
+            boolean isDownload,
+            SnapshotStore store,
+            LoadTarget target,
+            ChunkFetcher fetcher) {
         this.manifest = manifest;
         this.isDownload = isDownload;
         this.store = store;
-        this.io = io;
-        fetcher = new ChunkFetcher(manifest, peers, context.clock());
-        writePacer = new Pacer(context.clock(), context.settings().downloadMibPerSecond() * Pacer.BYTES_PER_MIB);
-        file = store.openChunkFile(
-                isDownload
-                        ? SnapshotStore.DOWNLOAD_NAME
-                        : SnapshotFiles.getBaseName(manifest.getEpoch()) + SnapshotFiles.CHUNKS);
-        decoder = new StateDecoder(manifest.header(), context.restorerFactory());
+        this.target = target;
+        this.fetcher = fetcher;
+    }
+
+    SnapshotHeader getHeader() {
+        return manifest.header();
     }
 
     long getEpoch() {
@@ -63,7 +55,7 @@ final class SnapshotLoader implements AutoCloseable {
     }
 
     boolean isComplete() {
-        return nextIndex == manifest.chunks().size();
+        return target.getLoadedCount() == manifest.chunks().size();
     }
 
     ChunkFetcher getFetcher() {
@@ -72,14 +64,13 @@ final class SnapshotLoader implements AutoCloseable {
 
     /** Loads the next chunk if it is available, and returns whether it was. */
     boolean loadNextChunk() {
-        ChunkDescriptor chunk = manifest.chunks().get(nextIndex);
+        ChunkDescriptor chunk = manifest.chunks().get(target.getLoadedCount());
         isFetching = isFetching || !readLocalChunk(chunk);
         ExpandableArrayBuffer content = isFetching ? fetchChunk(chunk) : readBuffer;
         if (content == null) {
             return false;
         }
-        decoder.addChunk(content, chunk.length());
-        nextIndex++;
+        target.decodeChunk(chunk, content);
         // A download is written in order, so nothing valid follows its first missing chunk.
         isFetching = isFetching && isDownload;
         return true;
@@ -87,41 +78,41 @@ final class SnapshotLoader implements AutoCloseable {
 
     /** Makes a download durable as a snapshot, and returns the loaded state. */
     RestoredEpoch finishLoad() {
+        if (isDownload || fetchedCount > 0) {
+            target.syncFile(manifest.getFileBytes());
+        }
         if (isDownload) {
-            file.truncate(manifest.getFileBytes());
             store.commitSnapshot(SnapshotStore.DOWNLOAD_NAME, manifest, null);
         }
-        RestoredEpoch restored = decoder.finishRestore();
+        RestoredEpoch restored = target.finishRestore(manifest.header().address());
         LOGGER.info(
                 "snapshot loaded: epoch={} bytes={} chunks={} fetchedChunks={}",
                 getEpoch(),
                 manifest.getFileBytes(),
-                nextIndex,
+                target.getLoadedCount(),
                 fetchedCount);
         return restored;
     }
 
     @Override
     public void close() {
-        decoder.close();
-        file.close();
+        target.close();
     }
 
     private boolean readLocalChunk(ChunkDescriptor chunk) {
         try {
-            return io.readVerifiedChunk(file, chunk, readBuffer);
+            return target.readVerifiedChunk(chunk, readBuffer);
         } catch (UncheckedIOException e) {
-            LOGGER.warn("cannot read chunkIndex={} of epoch={}: {}", nextIndex, getEpoch(), e.toString());
+            LOGGER.warn("cannot read chunkIndex={} of epoch={}: {}", target.getLoadedCount(), getEpoch(), e.toString());
             return false;
         }
     }
 
     private @Nullable ExpandableArrayBuffer fetchChunk(ChunkDescriptor chunk) {
-        fetcher.requestChunks(nextIndex, nextIndex + (isDownload ? WINDOW_CHUNKS : 1));
-        ExpandableArrayBuffer content = writePacer.isReady() ? fetcher.pollChunk(nextIndex) : null;
+        fetcher.requestChunks(target.getLoadedCount(), target.getLoadedCount() + (isDownload ? WINDOW_CHUNKS : 1));
+        ExpandableArrayBuffer content = target.isWriteDue() ? fetcher.pollChunk(target.getLoadedCount()) : null;
         if (content != null) {
-            writePacer.consumeBytes(chunk.length());
-            io.writeBytes(file, chunk.fileOffset(), content.byteArray(), chunk.length());
+            target.writeChunk(chunk, content);
             fetchedCount++;
         }
         return content;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.snapshot;
 
+import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Chooses a majority-signed snapshot for a restore request, and chooses again whenever loading it stalls. */
+/** Chooses a majority-signed snapshot for a restore request, and chooses again when loading it stalls or is superseded. */
 final class SnapshotRestorer {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRestorer.class);
     private static final long SELECTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -38,6 +39,8 @@ final class SnapshotRestorer {
     private @Nullable SnapshotHeader requestedHeader;
     private @Nullable SnapshotManifest receivedManifest;
     private @Nullable SnapshotLoader loader;
+    private @Nullable DraftLoader draftLoader;
+    private volatile long awaitedPosition;
     private long deadlineNs;
     private int manifestRequestCount;
 
@@ -68,14 +71,29 @@ final class SnapshotRestorer {
         return loader == null ? 0 : loader.getPosition();
     }
 
+    /** Any thread may call it. */
+    void setAwaitedPosition(long minPosition) {
+        awaitedPosition = minPosition;
+    }
+
+    /** Replaces an earlier request, and keeps what has been loaded for it if that serves the new one. */
     void startRestore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result) {
-        abandonRestore();
-        deadlineNs = context.clock().nanoTime();
-        restore = new Restore(request, result, deadlineNs);
+        cancelRequest();
+        long nowNs = context.clock().nanoTime();
+        restore = new Restore(request, result, nowNs);
+        if (loader == null || !isAcceptable(loader.getHeader(), request)) {
+            closeLoader();
+            deadlineNs = nowNs;
+        }
     }
 
     void abandonRestore() {
         closeLoader();
+        closeDraft();
+        cancelRequest();
+    }
+
+    private void cancelRequest() {
         failedEpochs.clear();
         if (restore != null) {
             restore.result().cancel(false);
@@ -89,7 +107,15 @@ final class SnapshotRestorer {
             return 0;
         }
         try {
-            return loader == null ? selectSnapshot(current) : advanceLoader(current, loader);
+            long minPosition = awaitedPosition;
+            if (loader != null && isSuperseded(loader, current.request(), minPosition)) {
+                closeLoader();
+                deadlineNs = context.clock().nanoTime();
+            }
+            if (loader != null) {
+                return advanceLoader(current, loader);
+            }
+            return isAwaitingCertificate(minPosition) ? loadDraft(minPosition) : selectSnapshot(current);
         } catch (StateFormatException | IllegalArgumentException e) {
             // The chunks have the signed digest, so this build cannot read the state and another copy would not help.
             current.result().completeExceptionally(e);
@@ -97,6 +123,7 @@ final class SnapshotRestorer {
             return 1;
         } catch (UncheckedIOException e) {
             closeLoader();
+            closeDraft();
             deadlineNs = context.clock().nanoTime() + IO_RETRY_INTERVAL_NS;
             throw e;
         }
@@ -116,7 +143,48 @@ final class SnapshotRestorer {
                         SnapshotManifest.readFrom(SnapshotFrame.createReader(buffer, offset, length))
                                 .chunks());
             }
+        } else if (draftLoader != null) {
+            draftLoader.receiveChunk(peer, frame, buffer, offset, length);
         }
+    }
+
+    private boolean isAwaitingCertificate(long minPosition) {
+        return minPosition
+                > store.findLatestCertified().map(Checkpoint::inputPosition).orElse(0L);
+    }
+
+    private boolean isSuperseded(SnapshotLoader activeLoader, RestoreRequest request, long minPosition) {
+        return activeLoader.getPosition() < minPosition
+                && (isAwaitingCertificate(minPosition)
+                        || findOffer(request, true)
+                                .filter(header -> header.checkpoint().inputPosition() >= minPosition)
+                                .isPresent());
+    }
+
+    private int loadDraft(long minPosition) {
+        if (draftLoader != null && draftLoader.getDraft().inputPosition() >= minPosition) {
+            return draftLoader.loadNextChunk() ? 1 : 0;
+        }
+        closeLoader();
+        closeDraft();
+        if (context.clock().nanoTime() < deadlineNs) {
+            return 0;
+        }
+        deadlineNs = context.clock().nanoTime() + SELECTION_INTERVAL_NS;
+        for (SnapshotPeer peer : peers) {
+            for (SnapshotDraft draft : peer.getSummary().drafts()) {
+                if (peer.isInOwnCluster() && draft.inputPosition() >= minPosition) {
+                    draftLoader = new DraftLoader(
+                            draft, peer, createTarget(SnapshotStore.DOWNLOAD_NAME, draft.rulesVersion()));
+                    return 1;
+                }
+            }
+        }
+        return 0;
+    }
+
+    private LoadTarget createTarget(String fileName, int rulesVersion) {
+        return new LoadTarget(context, io, store.openChunkFile(fileName), rulesVersion);
     }
 
     private int selectSnapshot(Restore current) {
@@ -188,12 +256,26 @@ final class SnapshotRestorer {
 
     private void startLoader(SnapshotManifest manifest, boolean isDownload) {
         closeLoader();
+        LoadTarget target;
+        if (isDownload && draftLoader != null && draftLoader.isPrefixOf(manifest)) {
+            target = draftLoader.getTarget();
+            draftLoader = null;
+        } else {
+            closeDraft();
+            target = createTarget(
+                    isDownload
+                            ? SnapshotStore.DOWNLOAD_NAME
+                            : SnapshotFiles.getBaseName(manifest.getEpoch()) + SnapshotFiles.CHUNKS,
+                    manifest.getCheckpoint().rulesVersion());
+        }
         LOGGER.info(
-                "loading a snapshot: epoch={} bytes={} isDownload={}",
+                "loading a snapshot: epoch={} bytes={} isDownload={} draftChunks={}",
                 manifest.getEpoch(),
                 manifest.getFileBytes(),
-                isDownload);
-        loader = new SnapshotLoader(context, store, io, peers, manifest, isDownload);
+                isDownload,
+                target.getLoadedCount());
+        loader = new SnapshotLoader(
+                manifest, isDownload, store, target, new ChunkFetcher(manifest, peers, context.clock()));
         deadlineNs = context.clock().nanoTime() + STALL_TIMEOUT_NS;
     }
 
@@ -222,6 +304,13 @@ final class SnapshotRestorer {
             restored.ifPresent(epoch -> epoch.engine().close());
         }
         abandonRestore();
+    }
+
+    private void closeDraft() {
+        if (draftLoader != null) {
+            draftLoader.getTarget().close();
+            draftLoader = null;
+        }
     }
 
     private void closeLoader() {

@@ -22,7 +22,9 @@ final class SnapshotSaver {
     /** Withdrawals wait for the checkpoint, so a save that has lasted this long continues at a higher rate. */
     private static final long LATE_SAVE_NS = TimeUnit.SECONDS.toNanos(20);
 
-    private static final long EXPEDITED_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
+    private static final long LATE_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
+
+    private static final long EXPEDITED_BYTES_PER_SECOND = 250 * Pacer.BYTES_PER_MIB;
 
     private final SnapshotContext context;
     private final SnapshotStore store;
@@ -54,6 +56,27 @@ final class SnapshotSaver {
 
     boolean isSaving() {
         return save != null;
+    }
+
+    List<SnapshotDraft> listDrafts() {
+        if (save == null) {
+            return List.of();
+        }
+        ClusterState state = save.epoch().cluster().copyState();
+        return List.of(new SnapshotDraft(
+                save.epoch().cluster().getEndedEpoch(), state.getPosition(), state.getRulesVersion()));
+    }
+
+    boolean isSavingEpoch(long epoch) {
+        return save != null && save.epoch().cluster().getEndedEpoch() == epoch;
+    }
+
+    /** Returns a chunk of the save in progress, or null until all of it is in the scratch file. */
+    @Nullable
+    ChunkDescriptor findWrittenChunk(int chunkIndex) {
+        StateEncoder encoder = Objects.requireNonNull(save).encoder();
+        int writtenCount = encoder.getChunkCount() - (chunk != null && writtenBytes < chunk.length() ? 1 : 0);
+        return chunkIndex < writtenCount ? encoder.getChunk(chunkIndex) : null;
     }
 
     boolean isBlockDue() {
@@ -92,7 +115,7 @@ final class SnapshotSaver {
             } else {
                 int blockBytes = io.writeChunkBlock(current.file(), chunk, chunkBuffer.byteArray(), writtenBytes);
                 if (context.clock().nanoTime() - current.startNs() > LATE_SAVE_NS) {
-                    expediteSave();
+                    current.pacer().raiseRate(LATE_BYTES_PER_SECOND);
                 }
                 current.pacer().consumeBytes(blockBytes);
                 writtenBytes += blockBytes;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class SnapshotServer implements LinkListener {
 
     private final SnapshotContext context;
     private final SnapshotStore store;
+    private final SnapshotSaver saver;
     private final BlockIo io;
     private final Pacer pacer;
     private final Counter servedBytes;
@@ -46,7 +48,8 @@ final class SnapshotServer implements LinkListener {
 
     private record Client(Link link, ArrayDeque<SnapshotFrame> requests) {}
 
-    SnapshotServer(SnapshotContext context, SnapshotStore store, BlockIo io) {
+    SnapshotServer(SnapshotContext context, SnapshotStore store, SnapshotSaver saver, BlockIo io) {
+        this.saver = saver;
         this.context = context;
         this.store = store;
         this.io = io;
@@ -80,6 +83,7 @@ final class SnapshotServer implements LinkListener {
         for (int index = 0; index < clients.size(); index++) {
             Client client = clients.get(index);
             if (!client.requests().isEmpty()
+                    && !isAwaitingSave(client.requests().element())
                     && client.link().getQueuedBytes() <= REPLY_WATERMARK_BYTES
                     && pacer.isReady()) {
                 clients.add(clients.remove(index)); // Round robin.
@@ -140,12 +144,25 @@ final class SnapshotServer implements LinkListener {
         }
     }
 
+    private boolean isDraftRequest(SnapshotFrame request) {
+        return request.chunkIndex() >= 0
+                && saver.isSavingEpoch(request.epoch())
+                && store.getManifest(request.epoch()) == null;
+    }
+
+    private boolean isAwaitingSave(SnapshotFrame request) {
+        return isDraftRequest(request) && saver.findWrittenChunk(request.chunkIndex()) == null;
+    }
+
     private void serveRequest(Link link, SnapshotFrame request) {
         SnapshotManifest manifest = store.getManifest(request.epoch());
         int length = 0;
         if (manifest != null) {
             pinDeadlinesNs.put(request.epoch(), context.clock().nanoTime() + PIN_DURATION_NS);
             length = loadPayload(manifest, request.chunkIndex());
+        } else if (isDraftRequest(request)) {
+            length = readChunk(
+                    SnapshotStore.SCRATCH_NAME, Objects.requireNonNull(saver.findWrittenChunk(request.chunkIndex())));
         }
         servedBytes.add(length);
         new SnapshotFrame(SnapshotFrame.REPLY, request.epoch(), request.chunkIndex())
@@ -164,13 +181,17 @@ final class SnapshotServer implements LinkListener {
         if (chunkIndex < 0 || chunkIndex >= manifest.chunks().size()) {
             return 0;
         }
-        ChunkDescriptor chunk = manifest.chunks().get(chunkIndex);
+        return readChunk(
+                SnapshotFiles.getBaseName(manifest.getEpoch()) + SnapshotFiles.CHUNKS,
+                manifest.chunks().get(chunkIndex));
+    }
+
+    private int readChunk(String fileName, ChunkDescriptor chunk) {
         pacer.consumeBytes(chunk.length());
-        try (VolumeFile file =
-                context.volume().open(SnapshotFiles.getBaseName(manifest.getEpoch()) + SnapshotFiles.CHUNKS)) {
+        try (VolumeFile file = context.volume().open(fileName)) {
             return io.readBytes(file, chunk.fileOffset(), chunk.length(), chunkBuffer) ? chunk.length() : 0;
         } catch (UncheckedIOException e) {
-            LOGGER.warn("cannot read chunkIndex={} of epoch={}: {}", chunkIndex, manifest.getEpoch(), e.toString());
+            LOGGER.warn("cannot read fileOffset={} of file={}: {}", chunk.fileOffset(), fileName, e.toString());
             return 0;
         }
     }

@@ -1,29 +1,28 @@
 package com.lucerna.exchange.operator.snapshot;
 
 import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds the replicated state from a snapshot's verified chunks, given in order. */
+/** Rebuilds the replicated state from a snapshot's chunks, given in order. */
 public final class StateDecoder implements AutoCloseable {
     /** A smaller snapshot loads without other threads. */
     private static final long MIN_MAINTAINED_BYTES = 8 << 20;
 
-    private static final int MAINTAINER_THREAD_COUNT = 3;
+    /** With the loading thread, one for each of the tasks that build the books and the index. */
+    private static final int MAINTAINER_THREAD_COUNT = 4;
 
-    private final SnapshotHeader header;
     private final EngineRestorer restorer;
     private @Nullable ClusterChunk cluster;
     private @Nullable MemoryMaintainer maintainer;
     private long loadedBytes;
 
-    public StateDecoder(SnapshotHeader header, IntFunction<EngineRestorer> restorerFactory) {
-        this.header = header;
-        restorer = restorerFactory.apply(header.checkpoint().rulesVersion());
+    public StateDecoder(EngineRestorer restorer) {
+        this.restorer = restorer;
     }
 
     public void addChunk(DirectBuffer chunk, int length) {
@@ -38,8 +37,8 @@ public final class StateDecoder implements AutoCloseable {
         }
     }
 
-    public RestoredEpoch finishRestore() {
-        return new RestoredEpoch(header.address(), Objects.requireNonNull(cluster), restorer.finishRestore());
+    public RestoredEpoch finishRestore(LogAddress address) {
+        return new RestoredEpoch(address, Objects.requireNonNull(cluster), restorer.finishRestore());
     }
 
     @Override

@@ -42,6 +42,14 @@ public final class StateEncoder {
         return chunks.getLast();
     }
 
+    ChunkDescriptor getChunk(int chunkIndex) {
+        return chunks.get(chunkIndex);
+    }
+
+    int getChunkCount() {
+        return chunks.size();
+    }
+
     /** Returns the result, once {@link #encodeNextChunk} has returned null. */
     public EncodedState finishEncoding(String exchangeId) {
         StateAudit audit = epoch.engine().getAudit();

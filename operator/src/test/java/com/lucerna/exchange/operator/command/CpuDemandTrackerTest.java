@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator.command;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.operator.command.CpuDemandTracker.Stage;
 import com.lucerna.exchange.transport.cpu.CpuDemand;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
@@ -11,22 +11,32 @@ import org.junit.jupiter.api.Test;
 class CpuDemandTrackerTest {
     private final CachedNanoClock clock = new CachedNanoClock();
 
+    private final CpuDemandTracker tracker = new CpuDemandTracker(clock);
+
     @Test
-    void needsThroughputUntilTenSecondsAfterTheHandoff() {
-        var tracker = new CpuDemandTracker(/* hasSourceCluster= */ true, clock);
+    void newClusterNeedsThroughputOnlyToCatchUpAndAroundTheHandoff() {
+        assertThat(tracker.updateDemand(Stage.CATCHING_UP)).isEqualTo(CpuDemand.THROUGHPUT);
+        assertThat(tracker.updateDemand(Stage.STANDING_BY)).isEqualTo(CpuDemand.BACKGROUND);
         clock.advance(SECONDS.toNanos(600));
-        assertThat(tracker.updateDemand(OperatorRole.STANDBY)).isEqualTo(CpuDemand.THROUGHPUT);
-        clock.advance(SECONDS.toNanos(9));
-        assertThat(tracker.updateDemand(OperatorRole.LEADER)).isEqualTo(CpuDemand.THROUGHPUT);
+        assertThat(tracker.updateDemand(Stage.TAKING_OVER)).isEqualTo(CpuDemand.THROUGHPUT);
+        clock.advance(SECONDS.toNanos(4));
+        assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.THROUGHPUT);
         clock.advance(SECONDS.toNanos(1));
-        assertThat(tracker.updateDemand(OperatorRole.LEADER)).isEqualTo(CpuDemand.LATENCY);
-        assertThat(tracker.updateDemand(OperatorRole.RECOVERING)).isEqualTo(CpuDemand.LATENCY);
+        assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.LATENCY);
+        assertThat(tracker.updateDemand(Stage.RETIRED)).isEqualTo(CpuDemand.BACKGROUND);
     }
 
     @Test
-    void needsNoCpuOnceRetired() {
-        var tracker = new CpuDemandTracker(/* hasSourceCluster= */ false, clock);
-        assertThat(tracker.updateDemand(OperatorRole.RECOVERING)).isEqualTo(CpuDemand.LATENCY);
-        assertThat(tracker.updateDemand(OperatorRole.RETIRED)).isEqualTo(CpuDemand.BACKGROUND);
+    void laterLagDoesNotStopPolling() {
+        assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.LATENCY);
+        assertThat(tracker.updateDemand(Stage.CATCHING_UP)).isEqualTo(CpuDemand.LATENCY);
+    }
+
+    @Test
+    void operatorThatCannotCatchUpStopsAskingForThroughput() {
+        clock.advance(SECONDS.toNanos(59));
+        assertThat(tracker.updateDemand(Stage.CATCHING_UP)).isEqualTo(CpuDemand.THROUGHPUT);
+        clock.advance(SECONDS.toNanos(1));
+        assertThat(tracker.updateDemand(Stage.CATCHING_UP)).isEqualTo(CpuDemand.LATENCY);
     }
 }

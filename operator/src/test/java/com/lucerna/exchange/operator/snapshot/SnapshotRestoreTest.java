@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoreRequest;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.snapshot.SnapshotCluster.Node;
 import com.lucerna.exchange.storage.MemoryVolume;
 import com.lucerna.exchange.storage.Volume;
@@ -89,6 +90,73 @@ class SnapshotRestoreTest {
         cluster.runFor(500);
         assertThat(restore.getNow(Optional.empty()).orElseThrow().cluster().getEndedEpoch())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void loadsAnAwaitedSnapshotWhileItIsSaved() {
+        var restore = restoreAwaitingEpoch(2);
+        cluster.runFor(1000);
+        assertThat(node.restorer).isNull();
+
+        nodes.get(1).saveState(2, 2);
+        nodes.get(2).saveState(2, 2);
+        runUntilLoaded(20);
+        assertThat(nodes.get(1).getStatus().savedEpoch()).isEqualTo(1);
+        SyntheticState.Restorer draftRestorer = node.restorer;
+        cluster.runFor(500);
+
+        assertThat(restore.getNow(Optional.empty()).orElseThrow().address()).isEqualTo(new LogAddress(1, 200, 1));
+        assertThat(node.restorer).isSameAs(draftRestorer);
+        assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(2));
+        nodes.forEach(Node::killAgent);
+        node.startAgent();
+        assertRestores(node, ANY_SNAPSHOT, 2, 500);
+    }
+
+    @Test
+    void discardsADraftThatDiffersFromTheCertifiedSnapshot() {
+        var restore = restoreAwaitingEpoch(2);
+        nodes.get(1).saveState(2, 99);
+        runUntilLoaded(20);
+        cluster.runFor(500);
+        assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(99));
+        assertThat(restore).isNotDone();
+
+        nodes.get(1).restartAgent();
+        nodes.get(1).saveState(2, 2);
+        nodes.get(2).saveState(2, 2);
+        cluster.runFor(1000);
+
+        assertThat(restore).isDone();
+        assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(2));
+    }
+
+    @Test
+    void fallsBackToAnOlderSnapshotWhenTheWaitEnds() {
+        var restore = restoreAwaitingEpoch(2);
+        nodes.get(1).saveState(2, 2);
+        runUntilLoaded(20);
+        nodes.get(1).killAgent();
+
+        node.agent.setAwaitedPosition(0);
+        cluster.runFor(500);
+
+        assertThat(restore).isDone();
+        assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
+    }
+
+    @Test
+    void continuesALoadThatServesALaterRequest() {
+        cluster.completeEpoch(1);
+        wipeNode();
+        var replacedRestore = node.agent.restoreSnapshot(ANY_SNAPSHOT);
+        runUntilLoaded(20);
+        SyntheticState.Restorer firstRestorer = node.restorer;
+
+        assertRestores(node, new RestoreRequest(100, 0), 1, 500);
+
+        assertThat(replacedRestore).isCancelled();
+        assertThat(node.restorer).isSameAs(firstRestorer);
     }
 
     @Test
@@ -194,6 +262,13 @@ class SnapshotRestoreTest {
             assertThat(elapsedMs).isLessThan(1000);
             cluster.runFor(1);
         }
+    }
+
+    private CompletableFuture<Optional<RestoredEpoch>> restoreAwaitingEpoch(long epoch) {
+        cluster.completeEpoch(1);
+        wipeNode();
+        node.agent.setAwaitedPosition(epoch);
+        return node.agent.restoreSnapshot(ANY_SNAPSHOT);
     }
 
     private void wipeNode() {
