@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
@@ -32,6 +33,10 @@ public final class WebApiExtension implements GatewayExtension {
     /** Each gateway has a slot of its own from here on, so that one key can use several gateways at once. */
     private static final int FIRST_SLOT = 256;
 
+    /** Far above the limit on keys. */
+    private static final int UNISSUED_KEY_ID = 999_999_999;
+
+    private static final long WARM_UP_TIMEOUT_MS = 3_000;
     private static final long MAINTENANCE_PERIOD_MS = 5_000;
 
     private final ArrayDeque<Runnable> stopActions = new ArrayDeque<>();
@@ -81,6 +86,13 @@ public final class WebApiExtension implements GatewayExtension {
                 new Caller.Policy(masterSecrets, clock, settings),
                 new WebApi(publicData, accounts, settings.quoteAsset(), clock));
         stopActions.push(server::close);
+        if (!"false".equals(System.getProperty("lucerna.warmup"))) {
+            WebWarmUp.sendCalls(
+                    server.getAddress(),
+                    AuthorityTrustManager.load(deployment.getAuthorityCertificateFile()),
+                    ApiKey.derive(masterSecrets.getFirst(), UNISSUED_KEY_ID),
+                    WARM_UP_TIMEOUT_MS);
+        }
         var exchangeMetrics = new ExchangeMetrics(metrics);
         connectionLoops.scheduleWithFixedDelay(
                 () -> {

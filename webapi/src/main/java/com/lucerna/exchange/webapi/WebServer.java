@@ -33,13 +33,14 @@ final class WebServer implements AutoCloseable {
     private static final int IDLE_TIMEOUT_S = 60;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    private final InetSocketAddress boundAddress;
 
     WebServer(EventLoopGroup eventLoops, InetSocketAddress address, SslContext tls, Caller.Policy policy, WebApi api) {
         // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
 
-        channels.add(ServerChannels.bindServer(
-                eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
+        Channel listener =
+                ServerChannels.bindServer(eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
                     // A handshake runs on the thread of the established connections.
                     if (policy.newConnections().tryAcquire(source, 1)) {
                         addHandlers(channel, tls, api, new Caller(policy, channel, source));
@@ -47,7 +48,15 @@ final class WebServer implements AutoCloseable {
                     } else {
                         channel.close();
                     }
-                }));
+                });
+        channels.add(listener);
+        boundAddress = InetSocketAddress.createUnresolved(
+                address.getHostString(), ((InetSocketAddress) listener.localAddress()).getPort());
+    }
+
+    /** Returns the configured host name, which the certificate has, and the bound port. */
+    InetSocketAddress getAddress() {
+        return boundAddress;
     }
 
     private static void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {

@@ -88,15 +88,16 @@ final class GatewayServer implements AutoCloseable {
                 .map(relay -> resolveRelay(deployment, relay))
                 .toList());
         startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));
+        for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
+            extension.start(deployment, gatewayIndex, metrics, this::createExtensionNetwork);
+            extensions.add(extension);
+        }
+        // Last, so that a rolling restart moves on only when the extensions serve too.
         resources.push(new TelemetryServer(
                 new InetSocketAddress(config.host(), config.statusPort()),
                 metrics,
                 () -> getStatus().ready(),
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus())));
-        for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
-            extension.start(deployment, gatewayIndex, metrics, this::createExtensionNetwork);
-            extensions.add(extension);
-        }
         LOGGER.info("gateway={} listens on address={} shards={}", gatewayIndex, config.resolveAddress(), shards.size());
     }
 
