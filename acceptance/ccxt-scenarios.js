@@ -8,7 +8,7 @@ import { Deployment, waitUntil } from "./deployment.js";
 const SYMBOL = "BTC/USDT:USDT";
 const deployment = new Deployment(process.env.LUCERNA_DIR);
 const clients = [];
-let maker, makerElsewhere, taker, makerAccount;
+let maker, makerElsewhere, taker, takerElsewhere, makerAccount;
 
 function createClient(account, gatewayIndex) {
   const host = `127.0.0.1:${deployment.listWebPorts()[gatewayIndex]}`;
@@ -52,12 +52,14 @@ before(async () => {
     await deployment.run("wallet", "--account", account, "--fund", 10_000);
     await deployment.run("deposit", "--account", account, "--amount", 10_000);
   }
-  [maker, makerElsewhere, taker] = [
+  [maker, makerElsewhere, taker, takerElsewhere] = [
     createClient(makerAccount, 0),
     createClient(makerAccount, 1),
     createClient(takerAccount, 1),
+    createClient(takerAccount, 0),
   ];
-  await Promise.all([maker, makerElsewhere, taker].map(waitForLogin));
+  await Promise.all(clients.map(waitForLogin));
+  await takerElsewhere.loadMarkets();
   await waitUntil("the deposits are credited", async () => (await taker.fetchBalance()).USDT.total === 10_000);
 });
 
@@ -101,13 +103,14 @@ test("places, amends, batches and cancels, and another gateway shows each step (
   await assert.rejects(maker.cancelOrder(order.id, SYMBOL), ccxt.OrderNotFound);
 });
 
-test("executes a retried order once, and shows its fill at once", async () => {
+test("executes an order once that is retried at either gateway, and shows its fill at once", async () => {
   await maker.createOrder(SYMBOL, "limit", "sell", 20, 100);
   const first = await taker.createOrder(SYMBOL, "market", "buy", 5, undefined, { clientOrderId: "once" });
   const [fill, ...otherFills] = await makerElsewhere.fetchMyTrades(SYMBOL);
-  const retry = await taker.createOrder(SYMBOL, "market", "buy", 5, undefined, { clientOrderId: "once" });
-
-  assert.deepEqual([first.status, first.average, retry.id, retry.filled], ["closed", 100, first.id, 5]);
+  for (const client of [taker, takerElsewhere]) {
+    const retry = await client.createOrder(SYMBOL, "market", "buy", 5, undefined, { clientOrderId: "once" });
+    assert.deepEqual([first.status, first.average, retry.id, retry.filled], ["closed", 100, first.id, 5]);
+  }
   assert.deepEqual(
     [fill.amount, fill.side, fill.takerOrMaker, fill.fee.cost, otherFills],
     [5, "sell", "maker", 0.05, []],
