@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine;
 
 import com.lucerna.exchange.protocol.OutputRecord;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -38,13 +39,25 @@ public final class OutputBuffer {
 
     /** Appends a record's header and returns the offset at which the caller writes all {@code messageLength} bytes. */
     public int appendRecord(int route, int key, int messageLength) {
-        int recordOffset = length;
-        length = Math.addExact(recordOffset, OutputRecord.HEADER_BYTES + messageLength);
+        int recordOffset = extendArray(OutputRecord.HEADER_BYTES + messageLength);
+        OutputRecord.putHeader(buffer, recordOffset, route, key, messageLength);
+        return recordOffset + OutputRecord.HEADER_BYTES;
+    }
+
+    /** Appends whole records from {@code byteCount} bytes of native memory at {@code address}. */
+    public void appendRecords(long address, int byteCount) {
+        int offset = extendArray(byteCount);
+        UnsafeApi.copyMemory(null, address, array, UnsafeApi.arrayBaseOffset(byte[].class) + offset, byteCount);
+    }
+
+    /** Returns the previous length. */
+    private int extendArray(int byteCount) {
+        int offset = length;
+        length = Math.addExact(offset, byteCount);
         if (length > array.length) {
             growArray();
         }
-        OutputRecord.putHeader(buffer, recordOffset, route, key, messageLength);
-        return recordOffset + OutputRecord.HEADER_BYTES;
+        return offset;
     }
 
     private void growArray() {

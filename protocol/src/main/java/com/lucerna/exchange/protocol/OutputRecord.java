@@ -19,7 +19,12 @@ public final class OutputRecord {
 
     /** Writes a record's header. The flags are reserved and zero. */
     public static void putHeader(MutableDirectBuffer buffer, int offset, int route, int key, int messageLength) {
-        buffer.putLong(offset, messageLength | (long) route << 16 | (long) key << 32, ByteOrder.LITTLE_ENDIAN);
+        buffer.putLong(offset, packHeader(route, key, messageLength), ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Returns the header as a little-endian integer. */
+    public static long packHeader(int route, int key, int messageLength) {
+        return messageLength | (long) route << 16 | (long) key << 32;
     }
 
     public static int getMessageLength(DirectBuffer buffer, int offset) {

@@ -32,6 +32,10 @@ public final class Layout {
         return recordBytes;
     }
 
+    public RecordType createType() {
+        return new RecordType(Integer.numberOfTrailingZeros(recordBytes));
+    }
+
     /** Returns the fields declared so far. */
     public List<Field> getFields() {
         return List.copyOf(fields);

@@ -52,9 +52,10 @@ public final class ListSeekIndex {
     /** Returns the first record of {@code owner}'s list whose key exceeds {@code key}, or {@link Table#NO_RECORD}. */
     public long findFirstAbove(long listId, long owner, long key) {
         int sampleIndex = samples.findFloorValue(listId, key);
-        long record = sampleIndex == NO_INDEX ? list.findFirst(table, owner) : table.getRecord(sampleIndex);
+        long record =
+                sampleIndex == NO_INDEX ? list.findFirst(table.getAddress(), owner) : table.getRecord(sampleIndex);
         while (record != NO_RECORD && getKey(record) <= key) {
-            record = list.findNext(table, record);
+            record = list.findNext(table.getAddress(), record);
         }
         return record;
     }

@@ -14,7 +14,8 @@ public final class SequentialIdIndex {
 
     private static final int INITIAL_BUCKET_COUNT = 1024;
 
-    private final Table table;
+    private final long tableAddress;
+    private final int recordShift;
     private final int idOffset;
     private final int nextOffset;
     private final Region buckets;
@@ -26,10 +27,11 @@ public final class SequentialIdIndex {
     private int entryCount;
 
     public SequentialIdIndex(Store store, Table table, Field.Int64 id, Field.Int32 next, int maxEntryCount) {
-        this.table = table;
+        tableAddress = table.getAddress();
+        recordShift = Long.numberOfTrailingZeros(table.getRecord(1) - tableAddress);
         idOffset = id.offset();
         nextOffset = next.offset();
-        buckets = store.createRegion("id index", (2L * maxEntryCount + INITIAL_BUCKET_COUNT) * ENTRY_BYTES);
+        buckets = store.createRegion("id index", IndexArray.computeBytes(2L * maxEntryCount + INITIAL_BUCKET_COUNT));
         bucketsAddress = buckets.getAddress();
     }
 
@@ -47,12 +49,16 @@ public final class SequentialIdIndex {
     /** Returns the address of the int32 index of the first record in the chain of {@code id}. */
     public long getBucket(long id) {
         int bucket = (int) id & wideMask;
-        return bucketsAddress + (long) (bucket < bucketCount ? bucket : bucket & (wideMask >>> 1)) * ENTRY_BYTES;
+        return IndexArray.getSlot(bucketsAddress, bucket < bucketCount ? bucket : bucket & (wideMask >>> 1));
+    }
+
+    public void prefetchBucket(long id) {
+        IndexArray.touchSlot(getBucket(id));
     }
 
     public long findRecord(long id) {
         for (int index = UnsafeApi.getInt(getBucket(id)); index != NO_INDEX; ) {
-            long record = table.getRecord(index);
+            long record = getRecord(index);
             if (UnsafeApi.getLong(record + idOffset) == id) {
                 return record;
             }
@@ -68,13 +74,13 @@ public final class SequentialIdIndex {
         }
         long bucket = getBucket(UnsafeApi.getLong(record + idOffset));
         UnsafeApi.putInt(record + nextOffset, UnsafeApi.getInt(bucket));
-        UnsafeApi.putInt(bucket, table.getIndex(record));
+        UnsafeApi.putInt(bucket, getIndex(record));
     }
 
     public void removeRecord(long record) {
-        int recordIndex = table.getIndex(record);
+        int recordIndex = getIndex(record);
         long link = getBucket(UnsafeApi.getLong(record + idOffset));
-        for (int index; (index = UnsafeApi.getInt(link)) != recordIndex; link = table.getRecord(index) + nextOffset) {
+        for (int index; (index = UnsafeApi.getInt(link)) != recordIndex; link = getRecord(index) + nextOffset) {
             if (index == NO_INDEX) {
                 throw new IllegalStateException("the id index lacks recordIndex=" + recordIndex);
             }
@@ -83,13 +89,21 @@ public final class SequentialIdIndex {
         entryCount--;
     }
 
+    private long getRecord(int index) {
+        return tableAddress + ((long) index << recordShift);
+    }
+
+    private int getIndex(long record) {
+        return (int) ((record - tableAddress) >>> recordShift);
+    }
+
     private void splitBucket() {
         int splitBit = (wideMask >>> 1) + 1;
-        long highLink = bucketsAddress + (long) bucketCount * ENTRY_BYTES;
-        long lowLink = highLink - (long) splitBit * ENTRY_BYTES;
+        long highLink = IndexArray.getSlot(bucketsAddress, bucketCount);
+        long lowLink = IndexArray.getSlot(bucketsAddress, bucketCount - splitBit);
         setBucketCount(bucketCount + 1);
         for (int index = UnsafeApi.getInt(lowLink); index != NO_INDEX; ) {
-            long record = table.getRecord(index);
+            long record = getRecord(index);
             if ((UnsafeApi.getLong(record + idOffset) & splitBit) == 0) {
                 UnsafeApi.putInt(lowLink, index);
                 lowLink = record + nextOffset;
@@ -104,7 +118,7 @@ public final class SequentialIdIndex {
     }
 
     private void setBucketCount(int count) {
-        buckets.ensureUsed((long) count * ENTRY_BYTES);
+        buckets.ensureUsed(IndexArray.computeBytes(count));
         bucketCount = count;
         wideMask = 2 * Integer.highestOneBit(count) - 1;
     }

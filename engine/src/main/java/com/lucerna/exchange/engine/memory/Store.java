@@ -41,8 +41,6 @@ public final class Store {
     private long reservedCopyBytes;
     private long poolStartPosition = 1;
     private long poolEndPosition = 1;
-    /** A record whose stamp is below this is copied before a write; 0 outside a freeze. */
-    private long copyThreshold;
 
     /** Reserves a region. All regions are created before the store is shared between threads. */
     public Region createRegion(String name, long capacityBytes) {
@@ -77,17 +75,16 @@ public final class Store {
         }
     }
 
-    /** Must precede every change to a record's encoded fields. */
-    void prepareWrite(long record, int recordBytes) {
-        // The first test keeps a cold record's cache line off the critical path outside a freeze.
-        if (copyThreshold != 0 && UnsafeApi.getLong(record) < copyThreshold) {
-            copyRecord(record, recordBytes);
+    private void setCopyThreshold(long threshold) {
+        for (int i = 0; i < copiedTables.size(); i++) {
+            copiedTables.get(i).copyThreshold = threshold;
         }
     }
 
-    private void copyRecord(long record, int recordBytes) {
+    /** Copies a record that has not been copied since the last freeze, if that view is still open. */
+    void copyRecord(long record, int recordBytes) {
         if (!isViewOpen) {
-            copyThreshold = 0;
+            setCopyThreshold(0);
             return;
         }
         long poolOffset = poolEndPosition - poolStartPosition;
@@ -105,7 +102,7 @@ public final class Store {
         }
         referenceCount.incrementAndGet();
         poolStartPosition = poolEndPosition;
-        copyThreshold = poolStartPosition;
+        setCopyThreshold(poolStartPosition);
         isViewOpen = true;
         return poolStartPosition;
     }

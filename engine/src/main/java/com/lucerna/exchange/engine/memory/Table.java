@@ -18,17 +18,19 @@ public final class Table {
     private final long freeStackAddress;
     private final int recordBytes;
     private final int recordShift;
-    private final boolean isDerived;
+
     private int indexLimit = 1;
     private int freeCount;
+    private int maxFreeCount;
+
+    /** A record whose stamp is below this is copied before a write; 0 outside a freeze, and in a derived table. */
+    long copyThreshold;
 
     public Table(Store store, Layout layout, int maxRecordCount) {
         this(store, layout, maxRecordCount, false);
-        store.addCopiedTable(this, (maxRecordCount + 1L) << recordShift);
     }
 
     private Table(Store store, Layout layout, int maxRecordCount, boolean isDerived) {
-        this.isDerived = isDerived;
         this.store = store;
         recordBytes = layout.getRecordBytes();
         if (Integer.bitCount(recordBytes) != 1) {
@@ -40,11 +42,19 @@ public final class Table {
         freeIndexes = store.createRegion(layout.getName() + " free list", (long) maxRecordCount * Integer.BYTES);
         baseAddress = records.getAddress();
         freeStackAddress = freeIndexes.getAddress();
+        if (!isDerived) {
+            store.addCopiedTable(this, recordRegionBytes);
+        }
     }
 
     /** Returns a table that no snapshot reads, so that its records are never copied on write. */
     public static Table createDerivedTable(Store store, Layout layout, int maxRecordCount) {
         return new Table(store, layout, maxRecordCount, true);
+    }
+
+    /** Returns the address of the record at index 0, for {@link RecordType}. */
+    public long getAddress() {
+        return baseAddress;
     }
 
     public long getRecord(int index) {
@@ -87,9 +97,7 @@ public final class Table {
             records.ensureUsed((indexLimit + 1L) << recordShift);
             record = getRecord(indexLimit++);
         }
-        if (!isDerived) {
-            prepareWrite(record);
-        }
+        prepareWrite(record);
         return record;
     }
 
@@ -119,9 +127,7 @@ public final class Table {
 
     /** Zeroes the record and makes it available to {@link #allocateRecord()}. */
     public void freeRecord(long record) {
-        if (!isDerived) {
-            prepareWrite(record);
-        }
+        prepareWrite(record);
         UnsafeApi.putLong(record + 8, 0);
         UnsafeApi.putLong(record + 16, 0);
         UnsafeApi.putLong(record + 24, 0);
@@ -137,13 +143,19 @@ public final class Table {
     /** Frees a record without touching it, so the user of such a table must initialize every field that it reads. */
     public void releaseRecord(long record) {
         long stackOffset = (long) freeCount++ * Integer.BYTES;
-        freeIndexes.ensureUsed(stackOffset + Integer.BYTES);
+        if (freeCount > maxFreeCount) {
+            maxFreeCount = freeCount;
+            freeIndexes.ensureUsed(stackOffset + Integer.BYTES);
+        }
         UnsafeApi.putInt(freeStackAddress + stackOffset, getIndex(record));
     }
 
     /** Must precede every change to a field that the snapshot reads. Derived fields, such as links, need no call. */
     public void prepareWrite(long record) {
-        store.prepareWrite(record, recordBytes);
+        // The first test keeps a cold record's cache line off the critical path outside a freeze.
+        if (copyThreshold != 0 && UnsafeApi.getLong(record) < copyThreshold) {
+            store.copyRecord(record, recordBytes);
+        }
     }
 
     /** Returns this table as of now; {@code viewPosition} comes from {@link Store#openView()}. */

@@ -1,7 +1,8 @@
 package com.lucerna.exchange.engine.snapshot;
 
 import com.lucerna.exchange.engine.StateFormatException;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.IndexArray;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -18,7 +19,7 @@ final class OrderLinker {
     private final ExchangeState state;
     private final Table orders;
     private final Accounts accounts;
-    private final PrefetchQueue queue = new PrefetchQueue();
+    private final Prefetcher prefetcher = new Prefetcher();
     private long lastOrderId;
 
     OrderLinker(ExchangeState state) {
@@ -41,11 +42,10 @@ final class OrderLinker {
             for (int index = firstIndex; index < endIndex; index++) {
                 long order = orders.getRecord(index);
                 if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-                    queue.addAddress(state.knownOrders.getClientIdSlot(
+                    prefetcher.touchLine(state.knownOrders.getClientIdSlot(
                             OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
                 }
             }
-            queue.touchLines();
             for (int index = firstIndex; index < endIndex; index++) {
                 state.knownOrders.indexOrder(orders.getRecord(index));
             }
@@ -56,10 +56,9 @@ final class OrderLinker {
         for (int index = firstIndex; index < endIndex; index++) {
             long order = orders.getRecord(index);
             int accountId = OrderRecord.ACCOUNT_ID.get(order);
-            queue.addRecord(accounts.getAccount(accountId));
-            queue.addAddress(accounts.getDirectorySlot(accountId, OrderRecord.MARKET_ID.get(order)));
+            Prefetcher.touchRecord(accounts.getAccount(accountId));
+            IndexArray.touchSlot(accounts.getDirectorySlot(accountId, OrderRecord.MARKET_ID.get(order)));
         }
-        queue.touchLines();
         for (int index = firstIndex; index < endIndex; index++) {
             long order = orders.getRecord(index);
             int accountId = OrderRecord.ACCOUNT_ID.get(order);
@@ -72,17 +71,14 @@ final class OrderLinker {
             lastOrderId = OrderRecord.ORDER_ID.get(order);
             long position = accounts.claimPosition(accountId, OrderRecord.MARKET_ID.get(order));
             OrderRecord.POSITION.set(order, accounts.positions.getIndex(position));
-            queue.addRecord(position);
+            Prefetcher.touchRecord(position);
         }
-        queue.touchLines();
         for (int index = firstIndex; index < endIndex; index++) {
             long order = orders.getRecord(index);
-            PositionRecord.ORDERS.queueTail(
-                    queue,
-                    orders,
+            PositionRecord.ORDERS.prefetchTail(
+                    orders.getAddress(),
                     PositionRecord.getSideBlock(state.openOrders.getPosition(order), OrderRecord.getSide(order)));
         }
-        queue.touchLines();
         for (int index = firstIndex; index < endIndex; index++) {
             long order = orders.getRecord(index);
             state.openOrders.linkOrder(order);

@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.snapshot;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -20,7 +20,7 @@ final class QueueBuilder {
 
     private final ExchangeState state;
     private final Table orders;
-    private final PrefetchQueue queue = new PrefetchQueue();
+
     private final long[] group = new long[GROUP_SIZE];
 
     /** Orders are sorted by (market, priority), so that one market's levels stay in the cache. -1 for other markets. */
@@ -67,9 +67,8 @@ final class QueueBuilder {
             groupSize = 0;
             for (int index; groupSize < GROUP_SIZE && (index = sorter.pollIndex()) != NO_INDEX; ) {
                 group[groupSize++] = orders.getRecord(index);
-                queue.addRecord(orders.getRecord(index));
+                Prefetcher.touchRecord(orders.getRecord(index));
             }
-            queue.touchLines();
             appendGroup(groupSize);
         } while (groupSize == GROUP_SIZE);
     }
@@ -81,13 +80,11 @@ final class QueueBuilder {
             }
         }
         for (int i = 0; i < groupSize; i++) {
-            state.markets.queueLevel(queue, OrderRecord.LEVEL.get(group[i]));
+            state.markets.prefetchLevel(OrderRecord.LEVEL.get(group[i]));
         }
-        queue.touchLines();
         for (int i = 0; i < groupSize; i++) {
-            state.markets.queueLevelTail(queue, OrderRecord.LEVEL.get(group[i]));
+            state.markets.prefetchLevelTail(OrderRecord.LEVEL.get(group[i]));
         }
-        queue.touchLines();
         for (int i = 0; i < groupSize; i++) {
             state.markets.getBook(group[i]).appendToLevel(group[i]);
         }

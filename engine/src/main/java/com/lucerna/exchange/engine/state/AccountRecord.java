@@ -2,14 +2,19 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.memory.RecordType;
 import java.util.List;
 
 /** An account. Placing or cancelling an order touches only the first cache line. */
 public final class AccountRecord {
     public static final Layout LAYOUT = new Layout("account", 128);
+    public static final RecordType TYPE = LAYOUT.createType();
 
-    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
+    /** Derived: the funding version at which every position was last found settled. */
+    public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
+
     public static final Field.Uint8 EXISTS = LAYOUT.addUint8("exists");
     public static final Field.Uint8 IS_LIQUIDATING = LAYOUT.addUint8("isLiquidating");
     /** Derived: the number of nonzero positions. */
@@ -29,8 +34,7 @@ public final class AccountRecord {
     public static final Field.Int64 MAX_INITIAL_MARGIN = LAYOUT.addInt64("maxInitialMargin");
     public static final Field.Int64 MAX_MAINTENANCE_MARGIN = LAYOUT.addInt64("maxMaintenanceMargin");
 
-    /** Derived: the funding version at which every position was last found settled. */
-    public static final Field.Int32 SETTLED_FUNDING_VERSION = LAYOUT.addInt32("settledFundingVersion");
+    public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
 
     public static final Field.Int32 REQUESTS_PER_SECOND = LAYOUT.addInt32("requestsPerSecond");
     /** Derived: bit {@code marketId - 1} is set for each nonzero position. */
@@ -50,4 +54,9 @@ public final class AccountRecord {
             IS_LIQUIDATING));
 
     private AccountRecord() {}
+
+    public static void prefetchBothLines(long account) {
+        Prefetcher.touchRecord(account);
+        Prefetcher.touchField(account, ACCOUNT_ID);
+    }
 }

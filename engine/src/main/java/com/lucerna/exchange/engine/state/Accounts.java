@@ -2,7 +2,8 @@ package com.lucerna.exchange.engine.state;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.IndexArray;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -16,13 +17,15 @@ public final class Accounts {
     /** The result of {@link #findNextPositionMarketId} after the last position. */
     public static final int NO_MARKET = 0;
 
-    private static final long DIRECTORY_BYTES = (EngineLimits.MAX_MARKET_ID + 1) * Integer.BYTES;
+    private static final long DIRECTORY_BYTES = IndexArray.computeBytes(EngineLimits.MAX_MARKET_ID + 1);
 
     public final Table table;
     public final Table positions;
 
     private final Region directories;
     private final long directoriesAddress;
+    private final long accountsAddress;
+    private final long positionsAddress;
     private int accountCount;
 
     Accounts(Store store) {
@@ -30,6 +33,8 @@ public final class Accounts {
         positions = new Table(store, PositionRecord.LAYOUT, EngineLimits.MAX_POSITIONS);
         directories = store.createRegion("position directory", (EngineLimits.MAX_ID + 1) * DIRECTORY_BYTES);
         directoriesAddress = directories.getAddress();
+        accountsAddress = table.getAddress();
+        positionsAddress = positions.getAddress();
     }
 
     public static boolean isValidId(int accountId) {
@@ -38,7 +43,20 @@ public final class Accounts {
 
     /** Returns the record of a valid id, which is zero if the account does not exist. */
     public long getAccount(int accountId) {
-        return table.getRecord(accountId + 1);
+        return getAccount(accountsAddress, accountId);
+    }
+
+    /** Like {@link #getAccount(int)}, for a caller that keeps the address of {@link #table}. */
+    public static long getAccount(long accountsAddress, int accountId) {
+        return AccountRecord.TYPE.getRecord(accountsAddress, accountId + 1);
+    }
+
+    public long getPositionAt(int positionIndex) {
+        return PositionRecord.TYPE.getRecord(positionsAddress, positionIndex);
+    }
+
+    public int getPositionIndex(long position) {
+        return PositionRecord.TYPE.getIndex(positionsAddress, position);
     }
 
     public boolean hasAccount(int accountId) {
@@ -76,25 +94,47 @@ public final class Accounts {
 
     /** Returns the position to read, which is the all-zero record if the account never used the market. */
     public long getPosition(int accountId, int marketId) {
-        return positions.getRecord(UnsafeApi.getInt(getDirectorySlot(accountId, marketId)));
+        return getPositionAt(UnsafeApi.getInt(getDirectorySlot(accountId, marketId)));
     }
 
     /** Returns a position that may be written after {@link Table#prepareWrite}, and creates it if needed. */
     public long claimPosition(int accountId, int marketId) {
         int index = UnsafeApi.getInt(getDirectorySlot(accountId, marketId));
-        return index != NO_INDEX ? positions.getRecord(index) : createPosition(accountId, marketId);
+        return index != NO_INDEX ? getPositionAt(index) : createPosition(accountId, marketId);
     }
 
     /** Starts loading the first cache line of the account's position in each of the markets. */
-    public void prefetchPositions(PrefetchQueue queue, int accountId, Market[] markets) {
-        for (Market market : markets) {
-            queue.addRecord(getPosition(accountId, market.id));
+    public void prefetchPositions(int accountId, Market[] markets) {
+        if (markets.length > 1) {
+            for (int marketId = 0, maxMarketId = markets[markets.length - 1].id;
+                    marketId <= maxMarketId;
+                    marketId += IndexArray.SLOTS_PER_LINE) {
+                IndexArray.touchSlot(getDirectorySlot(accountId, marketId));
+            }
         }
-        queue.touchLines();
+        for (Market market : markets) {
+            Prefetcher.touchRecord(getPosition(accountId, market.id));
+        }
+    }
+
+    /** Starts loading the directory slots of the account's nonzero positions. */
+    public void prefetchDirectory(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        for (int marketId = 0; (marketId = findNextPositionMarketId(account, marketId)) != NO_MARKET; ) {
+            IndexArray.touchSlot(getDirectorySlot(accountId, marketId));
+        }
+    }
+
+    /** Starts loading both cache lines of the account's nonzero positions. */
+    public void prefetchNonzeroPositions(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        for (int marketId = 0; (marketId = findNextPositionMarketId(account, marketId)) != NO_MARKET; ) {
+            PositionRecord.prefetchBothLines(getPosition(accountId, marketId));
+        }
     }
 
     public long getDirectorySlot(int accountId, int marketId) {
-        return directoriesAddress + accountId * DIRECTORY_BYTES + (long) marketId * Integer.BYTES;
+        return IndexArray.getSlot(directoriesAddress + accountId * DIRECTORY_BYTES, marketId);
     }
 
     /** Returns the lowest market id above {@code marketId} with a nonzero position, or {@link #NO_MARKET}. */
@@ -130,7 +170,7 @@ public final class Accounts {
         long position = positions.allocateRecord();
         PositionRecord.ACCOUNT_ID.set(position, accountId);
         PositionRecord.MARKET_ID.set(position, marketId);
-        UnsafeApi.putInt(getDirectorySlot(accountId, marketId), positions.getIndex(position));
+        UnsafeApi.putInt(getDirectorySlot(accountId, marketId), getPositionIndex(position));
         return position;
     }
 }

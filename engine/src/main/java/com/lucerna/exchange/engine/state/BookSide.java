@@ -18,7 +18,7 @@ public final class BookSide {
     private final int rankMask;
 
     private final LevelPages pages;
-    private final Table orders;
+    private final long ordersAddress;
     private final SortedIndex pageByFirstRank;
     private int bestLevelId = NO_LEVEL;
     private long bestRank = Long.MAX_VALUE;
@@ -28,7 +28,7 @@ public final class BookSide {
         id = getBookId(marketId, side);
         rankMask = getRankMask(side);
         this.pages = pages;
-        this.orders = orders;
+        ordersAddress = orders.getAddress();
         pageByFirstRank = new SortedIndex(treeNodes);
     }
 
@@ -72,12 +72,12 @@ public final class BookSide {
 
     /** Returns the first order of a level, or no record for {@link #NO_LEVEL}. */
     public long findFirstOrder(int levelId) {
-        return LevelPages.QUEUE.findFirst(orders, pages.getLevel(levelId));
+        return LevelPages.QUEUE.findFirst(ordersAddress, pages.getLevel(levelId));
     }
 
     /** Returns the order after {@code order} in matching order, or no record. */
     public long findNextOrder(long order) {
-        long next = LevelPages.QUEUE.findNext(orders, order);
+        long next = LevelPages.QUEUE.findNext(ordersAddress, order);
         return next != NO_RECORD ? next : findFirstOrder(findNextLevelId(OrderRecord.LEVEL.get(order)));
     }
 
@@ -122,14 +122,14 @@ public final class BookSide {
     /** The second half. It writes only to the level and to its orders' links, so books can be restored in parallel. */
     public void appendToLevel(long order) {
         long level = pages.getLevel(OrderRecord.LEVEL.get(order));
-        LevelPages.QUEUE.appendRecord(orders, level, order);
+        LevelPages.QUEUE.appendRecord(ordersAddress, level, order);
         LevelPages.TOTAL_LOTS.add(level, OrderRecord.getRemainingLots(order));
     }
 
     void removeOrder(long order) {
         int levelId = OrderRecord.LEVEL.get(order);
         long level = pages.getLevel(levelId);
-        LevelPages.QUEUE.removeRecord(orders, level, order);
+        LevelPages.QUEUE.removeRecord(ordersAddress, level, order);
         LevelPages.TOTAL_LOTS.add(level, -OrderRecord.getRemainingLots(order));
         OrderRecord.LEVEL.set(order, NO_LEVEL);
         pages.queueSeekIndex.removeRecord(levelId, order);

@@ -20,6 +20,7 @@ public final class KeyRecord {
     public static final Field.Uint16 SESSION_COUNT = LAYOUT.addUint16("sessionCount");
     /** Derived: the key's sessions, by session id. */
     public static final RecordList SESSIONS = new RecordList(
+            SessionRecord.TYPE,
             LAYOUT.addInt32("firstSession"),
             LAYOUT.addInt32("lastSession"),
             SessionRecord.KEY_PREVIOUS,

@@ -4,7 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.HashIndex;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Store;
@@ -23,7 +23,7 @@ public final class KnownOrders {
 
     private final HashIndex orderByClientId;
     private final long hashSeed;
-    private final PrefetchQueue queue = new PrefetchQueue();
+    private final Prefetcher prefetcher = new Prefetcher();
 
     /** The indexes of the closed orders, oldest first from {@link #oldestClosedSlot}. */
     private final Region closedRing;
@@ -148,14 +148,12 @@ public final class KnownOrders {
     private void prefetchOldestClosedOrders() {
         prefetchedCount = Math.min(closedCount, PREFETCH_GROUP_SIZE);
         for (int i = 0; i < prefetchedCount; i++) {
-            OrderRecord.queueBothLines(queue, getClosedOrder(i));
+            OrderRecord.prefetchBothLines(getClosedOrder(i));
         }
-        queue.touchLines();
         for (int i = 0; i < prefetchedCount; i++) {
-            queue.addAddress(orderById.getBucket(OrderRecord.ORDER_ID.get(getClosedOrder(i))));
-            queue.addAddress(orderByClientId.getHomeSlot(computeClientIdHash(getClosedOrder(i))));
+            orderById.prefetchBucket(OrderRecord.ORDER_ID.get(getClosedOrder(i)));
+            prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(getClosedOrder(i))));
         }
-        queue.touchLines();
     }
 
     private long getClosedOrder(int distance) {

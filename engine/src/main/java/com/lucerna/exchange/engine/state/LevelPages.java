@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.ListSeekIndex;
 import com.lucerna.exchange.engine.memory.RecordList;
+import com.lucerna.exchange.engine.memory.RecordType;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -27,9 +28,11 @@ final class LevelPages {
     /** Bit {@code slot} is set if that level has an order. */
     static final Field.Int64 OCCUPIED_SLOTS = PAGE.addInt64("occupiedSlots");
 
+    private static final RecordType PAGE_TYPE = PAGE.createType();
     private static final int LEVEL_BYTES = 16;
     static final Field.Int64 TOTAL_LOTS = new Field.Int64("totalLots", 0);
     static final RecordList QUEUE = new RecordList(
+            OrderRecord.TYPE,
             new Field.Int32("firstOrder", 8),
             new Field.Int32("lastOrder", 12),
             OrderRecord.LEVEL_PREVIOUS,
@@ -47,6 +50,7 @@ final class LevelPages {
     final ListSeekIndex queueSeekIndex;
 
     private final Table pages;
+    private final long pagesAddress;
     private final Region levels;
     private final long levelsAddress;
     private final HashIndex pageByKey;
@@ -66,6 +70,7 @@ final class LevelPages {
         pages = Table.createDerivedTable(store, PAGE, MAX_PAGE_COUNT);
         levels = store.createRegion("price levels", ((MAX_PAGE_COUNT + 1L) << SLOT_BITS) * LEVEL_BYTES);
         levelsAddress = levels.getAddress();
+        pagesAddress = pages.getAddress();
         pageByKey = new HashIndex(store, "level page index", MAX_PAGE_COUNT);
         hashSeed = store.getHashSeed();
         recentPagesAddress = store.createRegion(
@@ -78,7 +83,7 @@ final class LevelPages {
     }
 
     long getPage(int pageIndex) {
-        return pages.getRecord(pageIndex);
+        return PAGE_TYPE.getRecord(pagesAddress, pageIndex);
     }
 
     /** Returns the address of the cache entry for a rank of a book side. */

@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import java.util.Arrays;
@@ -15,6 +15,7 @@ public final class Markets {
     public final Table table;
 
     private final Table orders;
+    private final long ordersAddress;
     private final Table treeNodes;
     private final Table queueNodes;
     private final LevelPages levelPages;
@@ -27,6 +28,7 @@ public final class Markets {
 
     Markets(Store store, Table orders, Table treeNodes) {
         this.orders = orders;
+        ordersAddress = orders.getAddress();
         this.treeNodes = treeNodes;
         table = new Table(store, MarketRecord.LAYOUT, EngineLimits.MAX_MARKET_ID);
         queueNodes = BinomialHeap.createNodeTable(store, EngineLimits.MAX_POSITIONS);
@@ -142,9 +144,9 @@ public final class Markets {
                 && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
     }
 
-    /** Queues the cache line of a level of any book. */
-    public void queueLevel(PrefetchQueue queue, int levelId) {
-        queue.addField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
+    /** Prefetches the cache line of a level of any book. */
+    public void prefetchLevel(int levelId) {
+        Prefetcher.touchField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
     }
 
     /** Returns the probable level of any price, for prefetching. The market id must be within the limit. */
@@ -152,15 +154,15 @@ public final class Markets {
         return levelPages.guessLevelId(bookId, priceTicks ^ BookSide.getRankMask(bookId & 1));
     }
 
-    /** Queues what appending an order to a level of any book writes, once the level is in the cache. */
-    public void queueLevelTail(PrefetchQueue queue, int levelId) {
-        LevelPages.QUEUE.queueTail(queue, orders, levelPages.getLevel(levelId));
+    /** Prefetches what appending an order to a level of any book writes, once the level is in the cache. */
+    public void prefetchLevelTail(int levelId) {
+        LevelPages.QUEUE.prefetchTail(ordersAddress, levelPages.getLevel(levelId));
     }
 
-    /** Queues what taking an order out of its book writes, once the order is in the cache. */
-    public void queueBookRemoval(PrefetchQueue queue, long order) {
-        queueLevel(queue, OrderRecord.LEVEL.get(order));
-        LevelPages.QUEUE.queueNeighbours(queue, orders, order);
+    /** Prefetches what taking an order out of its book writes, once the order is in the cache. */
+    public void prefetchBookRemoval(long order) {
+        prefetchLevel(OrderRecord.LEVEL.get(order));
+        LevelPages.QUEUE.prefetchNeighbours(ordersAddress, order);
     }
 
     long getLiveBytes() {

@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.ListSeekIndex;
+import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -17,6 +18,10 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 public final class OpenOrders {
     private final KnownOrders knownOrders;
     private final Table orders;
+    private final SequentialIdIndex orderById;
+    private final long ordersAddress;
+    private final long positionsAddress;
+    private final long accountsAddress;
     private final Accounts accounts;
     private final SortedIndex orderByExpiry;
     /** The key is (account id, 2 * market id + side), and the value the position. */
@@ -31,6 +36,10 @@ public final class OpenOrders {
         this.knownOrders = knownOrders;
         this.accounts = accounts;
         orders = knownOrders.table;
+        orderById = knownOrders.orderById;
+        ordersAddress = orders.getAddress();
+        positionsAddress = accounts.positions.getAddress();
+        accountsAddress = accounts.table.getAddress();
         orderByExpiry = new SortedIndex(treeNodes);
         voidedSides = new SortedIndex(treeNodes);
         sideSeekIndex = new ListSeekIndex(
@@ -47,7 +56,11 @@ public final class OpenOrders {
     }
 
     public long getPosition(long order) {
-        return accounts.positions.getRecord(OrderRecord.POSITION.get(order));
+        return PositionRecord.TYPE.getRecord(positionsAddress, OrderRecord.POSITION.get(order));
+    }
+
+    public long getAccount(long order) {
+        return Accounts.getAccount(accountsAddress, OrderRecord.ACCOUNT_ID.get(order));
     }
 
     /** Returns the first open order of a position's side with an id above {@code orderId}, or no record. */
@@ -85,9 +98,9 @@ public final class OpenOrders {
         if (!orderByExpiry.isEmpty() && orderByExpiry.getFirstMajor() <= nowMs) {
             return orders.getRecord(orderByExpiry.getFirstValue());
         }
-        long position = accounts.positions.getRecord(voidedSides.getFirstValue());
+        long position = accounts.getPositionAt(voidedSides.getFirstValue());
         int side = (int) voidedSides.getFirstMinor() & 1;
-        return PositionRecord.ORDERS.findFirst(orders, PositionRecord.getSideBlock(position, side));
+        return PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
     }
 
     /** Fills {@code sideBlocks} with the first voided sides in removal order, and returns their count. */
@@ -96,7 +109,7 @@ public final class OpenOrders {
         for (long node = voidedSides.getFirstNode();
                 sideCount < sideBlocks.length && node != NO_RECORD;
                 node = voidedSides.findNextNode(node)) {
-            long position = accounts.positions.getRecord(SortedIndex.getValue(node));
+            long position = accounts.getPositionAt(SortedIndex.getValue(node));
             sideBlocks[sideCount++] = PositionRecord.getSideBlock(position, (int) SortedIndex.getMinor(node) & 1);
         }
         return sideCount;
@@ -115,10 +128,10 @@ public final class OpenOrders {
     /** The part of {@link #openOrder} that concerns the position and the account. */
     public void linkOrder(long order) {
         long sideBlock = getSideBlock(order);
-        PositionRecord.ORDERS.appendRecord(orders, sideBlock, order);
+        PositionRecord.ORDERS.appendRecord(ordersAddress, sideBlock, order);
         sideSeekIndex.addRecord(sideBlock, order);
         PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, isVoided(order) ? 0 : 1);
-        AccountRecord.OPEN_ORDER_COUNT.add(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), 1);
+        AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), 1);
         openCount++;
     }
 
@@ -206,7 +219,7 @@ public final class OpenOrders {
             return;
         }
         if (isIndexed) {
-            knownOrders.orderById.removeRecord(order);
+            orderById.removeRecord(order);
         }
         knownOrders.freeOrder(order);
     }
@@ -254,9 +267,9 @@ public final class OpenOrders {
             orderByExpiry.removeEntry(getExpiryMs(order), OrderRecord.ORDER_ID.get(order));
         }
         long sideBlock = getSideBlock(order);
-        PositionRecord.ORDERS.removeRecord(orders, sideBlock, order);
+        PositionRecord.ORDERS.removeRecord(ordersAddress, sideBlock, order);
         sideSeekIndex.removeRecord(sideBlock, order);
-        AccountRecord.OPEN_ORDER_COUNT.add(accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), -1);
+        AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), -1);
         openCount--;
         if (isVoided(order)) {
             endMassCancelIfDone(getPosition(order), OrderRecord.getSide(order));
@@ -267,7 +280,7 @@ public final class OpenOrders {
 
     /** Voided orders are a prefix of the side's list, because the list is in id order. */
     private void endMassCancelIfDone(long position, int side) {
-        long firstOrder = PositionRecord.ORDERS.findFirst(orders, PositionRecord.getSideBlock(position, side));
+        long firstOrder = PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
         if (firstOrder == NO_RECORD || !isVoided(firstOrder)) {
             voidedSides.removeEntry(PositionRecord.ACCOUNT_ID.get(position), getSideKey(position, side));
             accounts.positions.prepareWrite(position);

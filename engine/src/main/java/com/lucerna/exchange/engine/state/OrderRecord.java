@@ -2,8 +2,9 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.memory.RecordType;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.List;
  */
 public final class OrderRecord {
     public static final Layout LAYOUT = new Layout("order", 128);
+    public static final RecordType TYPE = LAYOUT.createType();
 
     public static final Field.Int64 ORDER_ID = LAYOUT.addInt64("orderId");
     /** Bit 0 is the side, 1-2 the time in force, 3-5 the flags, 6-7 the self-trade mode and 8-10 the status. */
@@ -128,9 +130,9 @@ public final class OrderRecord {
         return QUANTITY_LOTS.get(order) - FILLED_LOTS.get(order);
     }
 
-    public static void queueBothLines(PrefetchQueue queue, long order) {
-        queue.addRecord(order);
-        queue.addField(order, FILLED_NOTIONAL);
+    public static void prefetchBothLines(long order) {
+        Prefetcher.touchRecord(order);
+        Prefetcher.touchField(order, FILLED_NOTIONAL);
     }
 
     static void setStatus(long order, int status) {

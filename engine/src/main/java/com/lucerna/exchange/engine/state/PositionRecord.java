@@ -2,9 +2,10 @@ package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.memory.RecordList;
+import com.lucerna.exchange.engine.memory.RecordType;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ import java.util.List;
  */
 public final class PositionRecord {
     public static final Layout LAYOUT = new Layout("position", 128);
+    public static final RecordType TYPE = LAYOUT.createType();
 
     public static final Field.Int32 ACCOUNT_ID = LAYOUT.addInt32("accountId");
     public static final Field.Uint16 MARKET_ID = LAYOUT.addUint16("marketId");
@@ -25,6 +27,7 @@ public final class PositionRecord {
     // Derived, and repeated for each side: pass the address from getSideBlock.
     /** The open orders, by order id. */
     public static final RecordList ORDERS = new RecordList(
+            OrderRecord.TYPE,
             LAYOUT.addInt32("firstOrder"),
             LAYOUT.addInt32("lastOrder"),
             OrderRecord.ACCOUNT_PREVIOUS,
@@ -88,9 +91,9 @@ public final class PositionRecord {
         BUY_VOID_ORDER_ID.set(position + (long) side * Long.BYTES, orderId);
     }
 
-    public static void queueBothLines(PrefetchQueue queue, long position) {
-        queue.addRecord(position);
-        queue.addField(position, RANKING_NUMBER);
+    public static void prefetchBothLines(long position) {
+        Prefetcher.touchRecord(position);
+        Prefetcher.touchField(position, RANKING_NUMBER);
     }
 
     /** Returns whether the record holds anything that cannot be derived from the orders. */

@@ -3,11 +3,13 @@ package com.lucerna.exchange.engine.state;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
+import com.lucerna.exchange.engine.memory.RecordType;
 import java.util.List;
 
 /** A session, whose id is its index. A request touches only the first cache line. */
 public final class SessionRecord {
     public static final Layout LAYOUT = new Layout("session", 128);
+    public static final RecordType TYPE = LAYOUT.createType();
 
     public static final Field.Int32 SESSION_ID = LAYOUT.addInt32("sessionId");
     public static final Field.Int32 CONNECTION_ID = LAYOUT.addInt32("connectionId");

@@ -12,12 +12,14 @@ public final class Sessions {
     public final Table table;
     public final StoredResults results;
 
+    private final long sessionsAddress;
     private int keyCount;
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
         table = new Table(store, SessionRecord.LAYOUT, EngineLimits.MAX_ID);
         results = new StoredResults(store);
+        sessionsAddress = table.getAddress();
     }
 
     public static boolean isValidKeyId(int keyId) {
@@ -53,18 +55,21 @@ public final class Sessions {
     }
 
     public long findSession(int sessionId) {
-        return sessionId >= 1 && sessionId < table.getIndexLimit() ? table.getRecord(sessionId) : NO_RECORD;
+        return sessionId >= 1 && sessionId < table.getIndexLimit()
+                ? SessionRecord.TYPE.getRecord(sessionsAddress, sessionId)
+                : NO_RECORD;
     }
 
     /** Like {@link #findSession}, but an unknown id gives the all-zero record. */
     public long getSessionOrZero(int sessionId) {
-        return table.getRecord(sessionId >= 1 && sessionId < table.getIndexLimit() ? sessionId : NO_INDEX);
+        return SessionRecord.TYPE.getRecord(
+                sessionsAddress, sessionId >= 1 && sessionId < table.getIndexLimit() ? sessionId : NO_INDEX);
     }
 
     public long findSessionOfKey(long key, int slot) {
-        long session = KeyRecord.SESSIONS.findFirst(table, key);
+        long session = KeyRecord.SESSIONS.findFirst(table.getAddress(), key);
         while (session != NO_RECORD && SessionRecord.SLOT.get(session) != slot) {
-            session = KeyRecord.SESSIONS.findNext(table, session);
+            session = KeyRecord.SESSIONS.findNext(table.getAddress(), session);
         }
         return session;
     }
@@ -77,7 +82,7 @@ public final class Sessions {
         SessionRecord.SLOT.set(session, slot);
         SessionRecord.ACCOUNT_ID.set(session, KeyRecord.ACCOUNT_ID.get(key));
         SessionRecord.SCOPES.set(session, KeyRecord.SCOPES.get(key));
-        KeyRecord.SESSIONS.appendRecord(table, key, session);
+        KeyRecord.SESSIONS.appendRecord(table.getAddress(), key, session);
         KeyRecord.SESSION_COUNT.set(key, KeyRecord.SESSION_COUNT.get(key) + 1);
         return session;
     }

@@ -5,7 +5,8 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.RecordType;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.Limits;
@@ -27,13 +28,17 @@ public final class StoredResults {
             + Limits.MAX_COMMANDS_PER_FRAME
             + EngineLimits.MAX_ID * EngineLimits.REDUCED_WINDOW_SIZE;
 
+    private static final RecordType BLOCK_TYPE = BLOCK.createType();
+
     public final Table blocks;
+    private final long blocksAddress;
 
     private int resultCount;
 
     StoredResults(Store store) {
         // Only a session's first and last blocks have unused slots.
         blocks = new Table(store, BLOCK, MAX_RESULT_COUNT / SLOTS_PER_BLOCK + 2 * EngineLimits.MAX_ID);
+        blocksAddress = blocks.getAddress();
     }
 
     /** Returns the address to which the offsets of {@link ResultRecord} apply. */
@@ -56,7 +61,7 @@ public final class StoredResults {
             slot = 0;
         }
         // A frozen session's results end before this slot, so the block needs no copy.
-        long result = getResult(blocks.getRecord(SessionRecord.LAST_RESULT_BLOCK.get(session)), slot);
+        long result = getResult(getBlock(SessionRecord.LAST_RESULT_BLOCK.get(session)), slot);
         SessionRecord.END_RESULT_SLOT.set(session, slot + 1);
         SessionRecord.RESULT_COUNT.add(session, 1);
         resultCount++;
@@ -82,11 +87,11 @@ public final class StoredResults {
             // No number was skipped.
             return (int) (sequence - confirmedSequence);
         }
-        long block = blocks.getRecord(SessionRecord.FIRST_RESULT_BLOCK.get(session));
+        long block = getBlock(SessionRecord.FIRST_RESULT_BLOCK.get(session));
         int count = 0;
         for (int slot = SessionRecord.FIRST_RESULT_SLOT.get(session); count < storedCount; slot++, count++) {
             if (slot == SLOTS_PER_BLOCK) {
-                block = blocks.getRecord(NEXT_BLOCK.get(block));
+                block = getBlock(NEXT_BLOCK.get(block));
                 slot = 0;
             }
             if (ResultRecord.SEQUENCE.get(getResult(block, slot)) > sequence) {
@@ -104,13 +109,13 @@ public final class StoredResults {
         int firstIndex = SessionRecord.FIRST_RESULT_BLOCK.get(session);
         int lastIndex = SessionRecord.LAST_RESULT_BLOCK.get(session);
         for (; firstSlot >= SLOTS_PER_BLOCK && firstIndex != lastIndex; firstSlot -= SLOTS_PER_BLOCK) {
-            long block = blocks.getRecord(firstIndex);
+            long block = getBlock(firstIndex);
             firstIndex = NEXT_BLOCK.get(block);
             blocks.releaseRecord(block);
             SessionRecord.RESULT_HINT.set(session, NO_INDEX);
         }
         if (remainingCount == 0 && count > 0) {
-            blocks.prepareWrite(blocks.getRecord(lastIndex));
+            blocks.prepareWrite(getBlock(lastIndex));
             firstSlot = 0;
             SessionRecord.END_RESULT_SLOT.set(session, 0);
         }
@@ -127,7 +132,7 @@ public final class StoredResults {
             index = firstIndex;
         }
         while (index != lastIndex && getSequence(index, SLOTS_PER_BLOCK - 1) < sequence) {
-            index = NEXT_BLOCK.get(blocks.getRecord(index));
+            index = NEXT_BLOCK.get(getBlock(index));
         }
         SessionRecord.RESULT_HINT.set(session, index);
         int endSlot = index == lastIndex ? SessionRecord.END_RESULT_SLOT.get(session) : SLOTS_PER_BLOCK;
@@ -135,29 +140,33 @@ public final class StoredResults {
                 slot < endSlot;
                 slot++) {
             if (getSequence(index, slot) == sequence) {
-                return getResult(blocks.getRecord(index), slot);
+                return getResult(getBlock(index), slot);
             }
         }
         return NO_RECORD;
     }
 
-    /** Queues the cache lines that a frame of {@code commandCount} new commands will probably touch. */
-    public void queueLines(PrefetchQueue queue, long session, long confirmedSequence, int commandCount) {
-        long lastBlock = blocks.getRecord(SessionRecord.LAST_RESULT_BLOCK.get(session));
-        queue.addRecord(blocks.getRecord(SessionRecord.FIRST_RESULT_BLOCK.get(session)));
-        queue.addRecord(lastBlock);
+    /** Prefetches the cache lines that a frame of {@code commandCount} new commands will probably touch. */
+    public void prefetchLines(long session, long confirmedSequence, int commandCount) {
+        long lastBlock = getBlock(SessionRecord.LAST_RESULT_BLOCK.get(session));
+        Prefetcher.touchRecord(getBlock(SessionRecord.FIRST_RESULT_BLOCK.get(session)));
+        Prefetcher.touchRecord(lastBlock);
         int firstSlot = confirmedSequence >= SessionRecord.LAST_SEQUENCE.get(session)
                 ? 0
                 : SessionRecord.END_RESULT_SLOT.get(session);
         for (int slot = firstSlot, endSlot = Math.min(firstSlot + commandCount, SLOTS_PER_BLOCK);
                 slot < endSlot;
                 slot++) {
-            queue.addField(getResult(lastBlock, slot), ResultRecord.OUTCOME);
+            Prefetcher.touchField(getResult(lastBlock, slot), ResultRecord.OUTCOME);
         }
     }
 
     long getLiveBytes() {
         return (long) resultCount * ResultRecord.SLOT_BYTES;
+    }
+
+    private long getBlock(int blockIndex) {
+        return BLOCK_TYPE.getRecord(blocksAddress, blockIndex);
     }
 
     private void appendBlock(long session) {
@@ -166,12 +175,12 @@ public final class StoredResults {
         if (lastIndex == NO_INDEX) {
             SessionRecord.FIRST_RESULT_BLOCK.set(session, index);
         } else {
-            NEXT_BLOCK.set(blocks.getRecord(lastIndex), index);
+            NEXT_BLOCK.set(getBlock(lastIndex), index);
         }
         SessionRecord.LAST_RESULT_BLOCK.set(session, index);
     }
 
     private long getSequence(int blockIndex, int slot) {
-        return ResultRecord.SEQUENCE.get(getResult(blocks.getRecord(blockIndex), slot));
+        return ResultRecord.SEQUENCE.get(getResult(getBlock(blockIndex), slot));
     }
 }

@@ -83,6 +83,7 @@ public final class BatchExecutor {
         riskScan.runSlice();
         state.knownOrders.forgetClosedOrders(
                 state.getNowMs() - CLOSED_ORDER_RETENTION_MS, MAX_FORGOTTEN_ORDERS_PER_BATCH);
+        events.flushRecords();
     }
 
     /** See {@link Engine#prefetchBatches}. */

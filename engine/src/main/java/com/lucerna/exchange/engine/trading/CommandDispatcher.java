@@ -18,8 +18,9 @@ import java.util.Arrays;
 
 /** Checks a command's format and its key's scope, and passes it to its rules. */
 final class CommandDispatcher {
-    private interface Handler {
-        ResultCode executeCommand(long session, int accountId, long message);
+    /** A class, because a virtual call is cheaper than an interface call. */
+    private abstract static class Handler {
+        abstract ResultCode executeCommand(long session, int accountId, long message);
     }
 
     /** By template id. The indirect call gives each kind of command its own inlining budget in the JIT compiler. */
@@ -56,11 +57,31 @@ final class CommandDispatcher {
         this.administration = administration;
         this.result = result;
         this.input = input;
-        Arrays.fill(handlers, (Handler) this::executeRareCommand);
-        handlers[PlaceOrderDecoder.TEMPLATE_ID] = (_, accountId, message) -> orders.placeOrder(accountId, message);
+        Arrays.fill(handlers, new Handler() {
+            @Override
+            ResultCode executeCommand(long session, int accountId, long message) {
+                return executeRareCommand(session, accountId, message);
+            }
+        });
+        handlers[PlaceOrderDecoder.TEMPLATE_ID] = new Handler() {
+            @Override
+            ResultCode executeCommand(long session, int accountId, long message) {
+                return orders.placeOrder(accountId, message);
+            }
+        };
         handlers[PlaceConditionalOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];
-        handlers[CancelOrderDecoder.TEMPLATE_ID] = (_, accountId, message) -> orders.cancelOrder(accountId, message);
-        handlers[AmendOrderDecoder.TEMPLATE_ID] = (_, accountId, message) -> orders.amendOrder(accountId, message);
+        handlers[CancelOrderDecoder.TEMPLATE_ID] = new Handler() {
+            @Override
+            ResultCode executeCommand(long session, int accountId, long message) {
+                return orders.cancelOrder(accountId, message);
+            }
+        };
+        handlers[AmendOrderDecoder.TEMPLATE_ID] = new Handler() {
+            @Override
+            ResultCode executeCommand(long session, int accountId, long message) {
+                return orders.amendOrder(accountId, message);
+            }
+        };
     }
 
     ResultCode executeCommand(long session, long message) {

@@ -83,8 +83,8 @@ final class Connections {
     }
 
     void endSessionsOfKey(long key) {
-        long session = KeyRecord.SESSIONS.findFirst(sessions.table, key);
-        for (; session != NO_RECORD; session = KeyRecord.SESSIONS.findNext(sessions.table, session)) {
+        long session = KeyRecord.SESSIONS.findFirst(sessions.table.getAddress(), key);
+        for (; session != NO_RECORD; session = KeyRecord.SESSIONS.findNext(sessions.table.getAddress(), session)) {
             endSession(session, SessionEndReason.KEY_REVOKED);
         }
     }

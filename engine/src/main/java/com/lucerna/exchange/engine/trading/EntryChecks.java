@@ -2,10 +2,12 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
@@ -15,11 +17,15 @@ import com.lucerna.exchange.protocol.sbe.TimeInForce;
 /** The checks that a new, triggered or amended order passes directly before it executes. */
 final class EntryChecks {
     private final ExchangeState state;
+    private final Markets markets;
+    private final Accounts accounts;
     private final MarginCalculator margin;
     private final FillOrKillCheck fillOrKill;
 
     EntryChecks(ExchangeState state, MarginCalculator margin) {
         this.state = state;
+        markets = state.markets;
+        accounts = state.accounts;
         this.margin = margin;
         fillOrKill = new FillOrKillCheck(state, margin);
     }
@@ -39,7 +45,7 @@ final class EntryChecks {
         if (code != ResultCode.OK) {
             return code;
         }
-        if (state.markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
+        if (markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
                 && OrderRecord.canRest(request.attributes)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
@@ -47,7 +53,7 @@ final class EntryChecks {
                 && market.getBook(Sides.getOpposite(side)).isReachedBy(request.priceTicks)) {
             return ResultCode.POST_ONLY_WOULD_CROSS;
         }
-        long account = state.accounts.getAccount(request.accountId);
+        long account = accounts.getAccount(request.accountId);
         if (!isReduceOnly
                 && !margin.canAddOpenLots(account, position, market, side, request.lots - request.replacedLots)) {
             return ResultCode.INSUFFICIENT_MARGIN;

@@ -3,10 +3,11 @@ package com.lucerna.exchange.engine.trading;
 import static com.lucerna.exchange.engine.memory.Table.NO_INDEX;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.memory.IndexArray;
 import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
-import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -20,6 +21,7 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.StoredResults;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
@@ -41,19 +43,21 @@ final class InputPrefetcher {
     private static final int WINDOW_COMMAND_COUNT = 128;
 
     private static final int CAPACITY = WINDOW_COMMAND_COUNT + Limits.MAX_COMMANDS_PER_FRAME;
-    private static final int BUCKETS_PER_LINE = BitUtil.CACHE_LINE_LENGTH / SequentialIdIndex.ENTRY_BYTES;
+
     private static final int RECENT_FRAME_BITS = 11;
     private static final int MAX_EXTRA_MAKER_STAGE_COUNT = 8;
 
-    /** Cancels or amends. */
-    private static final class Changes {
-        final long[] messages = new long[CAPACITY];
+    /** A frame or a command of the window. Entries are off the heap, so that the loops have no bounds checks. */
+    private static final int ENTRY_BYTES = 32;
 
-        /** First the session, then the index slot, then the order. */
-        final long[] targets = new long[CAPACITY];
+    private static final Field.Int64 MESSAGE = new Field.Int64("message", 0);
+    private static final Field.Int64 SESSION = new Field.Int64("session", 8);
+    /** An index slot, and later its record: a new order's position, or the order that a cancel or an amend selects. */
+    private static final Field.Int64 TARGET = new Field.Int64("target", 16);
+    /** Where a new or amended order would rest. */
+    private static final Field.Int32 LEVEL_ID = new Field.Int32("levelId", 24);
 
-        int count;
-    }
+    private static final Field.Int32 COMMAND_COUNT = new Field.Int32("commandCount", 28);
 
     private final InputBuffer input;
     private final long global;
@@ -61,54 +65,34 @@ final class InputPrefetcher {
     private final Accounts accounts;
     private final Markets markets;
     private final KnownOrders knownOrders;
-    private final Table orders;
+    private final long ordersAddress;
     private final MakerPrefetcher makers;
     private final Prefetcher prefetcher = new Prefetcher();
-    private final PrefetchQueue queue = new PrefetchQueue();
 
-    private final long[] frameSessions = new long[CAPACITY];
-    private final long[] frameMessages = new long[CAPACITY];
-    private final int[] frameCommandCounts = new int[CAPACITY];
-    private int frameCount;
-
-    private final long[] placeMessages = new long[CAPACITY];
-
-    /** First the session, then the directory slot, then the position. */
-    private final long[] placeOwners = new long[CAPACITY];
-
-    private int placeCount;
-
-    /** The indexes of the new orders that are not post-only. */
-    private final int[] takerIndexes = new int[CAPACITY];
-
-    private int takerCount;
-
-    private final Changes cancels = new Changes();
-    private final Changes amends = new Changes();
-
-    /** Where the new orders, and after them the amended ones, would rest. */
-    private final int[] restLevelIds = new int[CAPACITY];
-
-    /** Bit {@code marketId % 64} of word {@code marketId / 64} is set if a command of this window names the market. */
-    private final long[] marketBits = new long[EngineLimits.MAX_MARKET_ID / Long.SIZE + 1];
+    // The addresses of four lists of entries, and of their ends.
+    private final long frames;
+    private final long places;
+    private final long cancels;
+    private final long amends;
+    private long framesEnd;
+    private long placesEnd;
+    private long cancelsEnd;
+    private long amendsEnd;
 
     /**
      * Each stage reads what the previous one requested. The indirect call makes the JIT compiler compile each by itself:
      * together they exceed its inlining budget, and then even field accessors stay calls.
      */
     private final Runnable[] stages = {
-        this::collectCommands,
-        this::queueOrdersAndAccounts,
-        this::queuePositionsAndTakers,
-        this::queueNeighbours,
-        this::queueMarketsAndTails
+        this::prefetchSessionsAndLevels,
+        this::prefetchAccountsAndOrders,
+        this::prefetchPositions,
+        this::prefetchNeighbours,
+        this::prefetchTails
     };
 
     /** A direct-mapped set of frame fingerprints. */
     private final char[] recentFrames = new char[1 << RECENT_FRAME_BITS];
-
-    private long nextInput;
-    private long endAddress;
 
     InputPrefetcher(ExchangeState state, InputBuffer input) {
         this.input = input;
@@ -117,97 +101,72 @@ final class InputPrefetcher {
         accounts = state.accounts;
         markets = state.markets;
         knownOrders = state.knownOrders;
-        orders = knownOrders.table;
-        makers = new MakerPrefetcher(state, queue);
+        ordersAddress = knownOrders.table.getAddress();
+        makers = new MakerPrefetcher(state);
+        long listBytes = (long) CAPACITY * ENTRY_BYTES + BitUtil.CACHE_LINE_LENGTH;
+        Region lists = state.store.createRegion("prefetch window", 4 * listBytes);
+        frames = lists.appendBytes(listBytes);
+        places = lists.appendBytes(listBytes);
+        cancels = lists.appendBytes(listBytes);
+        amends = lists.appendBytes(listBytes);
     }
 
     /** Prefetches for at least one input of a well-framed list, and returns the first that it left out. */
     long prefetchInputs(long firstInput, long endAddress) {
-        nextInput = firstInput;
-        this.endAddress = endAddress;
-        for (Runnable stage : stages) {
-            stage.run();
-            if (frameCount == 0) {
-                return nextInput;
+        long nextInput = collectCommands(firstInput, endAddress);
+        if (framesEnd != frames) {
+            for (Runnable stage : stages) {
+                stage.run();
             }
-            queue.touchLines();
+            makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
         }
-        makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
         return nextInput;
     }
 
-    private void queueOrdersAndAccounts() {
-        queueTargets(cancels);
-        queueTargets(amends);
-        queueAccountsAndResults();
-        queueDirectories();
-    }
-
-    private void queuePositionsAndTakers() {
-        queuePositionsAndLevels();
-        followIdChains(cancels);
-        followIdChains(amends);
-        collectTakers();
-    }
-
-    private void queueNeighbours() {
-        queueCancelNeighbours();
-        queueAmendNeighbours();
-        makers.advanceTakers();
-    }
-
-    private void queueMarketsAndTails() {
-        touchMarkets();
-        queueListTails();
-        makers.advanceTakers();
-    }
-
-    private void collectCommands() {
-        long frame = nextInput;
-        int frames = 0;
+    private long collectCommands(long firstInput, long endAddress) {
+        long frame = firstInput;
+        long frameEntry = frames;
+        long place = places;
+        long cancel = cancels;
+        long amend = amends;
         int commandCount = 0;
-        int places = 0;
-        int cancelCount = 0;
-        int amendCount = 0;
-        for (;
-                frame < endAddress && Math.max(frames, commandCount) < WINDOW_COMMAND_COUNT;
-                frame = WireFields.getNextMessage(frame)) {
-            if (WireFields.TEMPLATE_ID.get(frame) != RequestsInputDecoder.TEMPLATE_ID) {
-                continue;
-            }
-            if (!markFrame(frame)) {
+        for (; frame < endAddress && commandCount < WINDOW_COMMAND_COUNT; frame = WireFields.getNextMessage(frame)) {
+            if (WireFields.TEMPLATE_ID.get(frame) != RequestsInputDecoder.TEMPLATE_ID || !markFrame(frame)) {
                 continue;
             }
             long session = sessions.getSessionOrZero(WireFields.SESSION_ID.get(frame));
-            queue.addRecord(session);
             int earlierCount = commandCount;
             long frameEnd = frame + WireFields.ITEM_LENGTH.get(frame);
             long message = frame + WireFields.FIRST_COMMAND_OFFSET;
-            for (; message < frameEnd && commandCount < CAPACITY; message = WireFields.getNextMessage(message)) {
+            // An empty frame counts as one command, which bounds the list of frames. Its bytes are within the slack.
+            do {
                 int templateId = WireFields.TEMPLATE_ID.get(message);
-                placeMessages[places] = message;
-                placeOwners[places] = session;
-                cancels.messages[cancelCount] = message;
-                cancels.targets[cancelCount] = session;
-                amends.messages[amendCount] = message;
-                amends.targets[amendCount] = session;
-                places += countIfEqual(templateId, PlaceOrderDecoder.TEMPLATE_ID)
-                        + countIfEqual(templateId, PlaceConditionalOrderDecoder.TEMPLATE_ID);
-                cancelCount += countIfEqual(templateId, CancelOrderDecoder.TEMPLATE_ID);
-                amendCount += countIfEqual(templateId, AmendOrderDecoder.TEMPLATE_ID);
-                commandCount++;
-            }
-            frameMessages[frames] = frame;
-            frameCommandCounts[frames] = commandCount - earlierCount;
-            frameSessions[frames++] = session;
+                place = appendEntry(
+                        place,
+                        message,
+                        session,
+                        countIfEqual(templateId, PlaceOrderDecoder.TEMPLATE_ID)
+                                + countIfEqual(templateId, PlaceConditionalOrderDecoder.TEMPLATE_ID));
+                cancel =
+                        appendEntry(cancel, message, session, countIfEqual(templateId, CancelOrderDecoder.TEMPLATE_ID));
+                amend = appendEntry(amend, message, session, countIfEqual(templateId, AmendOrderDecoder.TEMPLATE_ID));
+                message = WireFields.getNextMessage(message);
+            } while (++commandCount < CAPACITY && message < frameEnd);
+            COMMAND_COUNT.set(frameEntry, commandCount - earlierCount);
+            frameEntry = appendEntry(frameEntry, frame, session, 1);
         }
-        frameCount = frames;
-        placeCount = places;
-        cancels.count = cancelCount;
-        amends.count = amendCount;
-        nextInput = frame;
-        queueIndexSlots(cancels);
-        queueIndexSlots(amends);
+        framesEnd = frameEntry;
+        placesEnd = place;
+        cancelsEnd = cancel;
+        amendsEnd = amend;
+        return frame;
+    }
+
+    /** Writes an entry, and keeps it if {@code count} is 1 rather than 0. Returns the new end of the list. */
+    private static long appendEntry(long entry, long message, long session, int count) {
+        MESSAGE.set(entry, message);
+        SESSION.set(entry, session);
+        return entry + (long) count * ENTRY_BYTES;
     }
 
     /** Returns false if the frame was prefetched recently, by a call for a batch that had not been executed yet. */
@@ -221,163 +180,169 @@ final class InputPrefetcher {
         return isNew;
     }
 
-    private void queueIndexSlots(Changes changes) {
-        for (int i = 0; i < changes.count; i++) {
-            long orderId = WireFields.ORDER_ID.get(changes.messages[i]);
-            changes.targets[i] = orderId != 0
-                    ? knownOrders.orderById.getBucket(orderId)
-                    : getClientIdSlot(changes.targets[i], changes.messages[i]);
-            queue.addAddress(changes.targets[i]);
+    private void prefetchSessionsAndLevels() {
+        for (long entry = frames; entry < framesEnd; entry += ENTRY_BYTES) {
+            Prefetcher.touchRecord(SESSION.get(entry));
+        }
+        prefetchIndexSlots(cancels, cancelsEnd);
+        prefetchIndexSlots(amends, amendsEnd);
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long message = MESSAGE.get(entry);
+            prefetchRestLevel(entry, BookSide.getBookId(getMarketId(message), getSide(message)), (int)
+                    WireFields.PRICE_TICKS.get(message));
         }
     }
 
-    private void queueTargets(Changes changes) {
-        for (int i = 0; i < changes.count; i++) {
-            // A bucket and a hash slot both start with the order's index.
-            changes.targets[i] = orders.getRecord(UnsafeApi.getInt(changes.targets[i]));
-            OrderRecord.queueBothLines(queue, changes.targets[i]);
-        }
-    }
-
-    private void queueAccountsAndResults() {
-        for (int i = 0; i < frameCount; i++) {
-            long session = frameSessions[i];
-            queue.addRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
-            sessions.results.queueLines(
-                    queue, session, WireFields.getConfirmedSequence(frameMessages[i]), frameCommandCounts[i]);
-        }
-    }
-
-    private void queueDirectories() {
-        int takers = 0;
-        for (int i = 0; i < placeCount; i++) {
-            long message = placeMessages[i];
-            long session = placeOwners[i];
-            int marketId = getMarketId(message);
-            placeOwners[i] = accounts.getDirectorySlot(SessionRecord.ACCOUNT_ID.get(session), marketId);
-            queue.addAddress(placeOwners[i]);
-            markMarket(marketId);
-            if (WireFields.hasText(message)) {
-                queue.addAddress(getClientIdSlot(session, message));
+    private void prefetchIndexSlots(long firstEntry, long endEntry) {
+        SequentialIdIndex orderById = knownOrders.orderById;
+        for (long entry = firstEntry; entry < endEntry; entry += ENTRY_BYTES) {
+            long orderId = WireFields.ORDER_ID.get(MESSAGE.get(entry));
+            if (orderId != 0) {
+                TARGET.set(entry, orderById.getBucket(orderId));
+                IndexArray.touchSlot(TARGET.get(entry));
+            } else {
+                TARGET.set(entry, getClientIdSlot(entry));
+                prefetcher.touchLine(TARGET.get(entry));
             }
-            takerIndexes[takers] = i;
-            takers += countIfEqual(
-                    OrderRecord.packAttributes(0, 0, WireFields.FLAGS.get(message), 0) & OrderRecord.POST_ONLY, 0);
         }
-        takerCount = takers;
+    }
+
+    private void prefetchTargets(long firstEntry, long endEntry) {
+        for (long entry = firstEntry; entry < endEntry; entry += ENTRY_BYTES) {
+            // A bucket and a hash slot both start with the order's index.
+            long order = getOrder(UnsafeApi.getInt(TARGET.get(entry)));
+            TARGET.set(entry, order);
+            OrderRecord.prefetchBothLines(order);
+        }
+    }
+
+    private void prefetchAccountsAndOrders() {
+        StoredResults results = sessions.results;
+        for (long entry = frames; entry < framesEnd; entry += ENTRY_BYTES) {
+            long session = SESSION.get(entry);
+            Prefetcher.touchRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(session)));
+            results.prefetchLines(
+                    session, WireFields.getConfirmedSequence(MESSAGE.get(entry)), COMMAND_COUNT.get(entry));
+        }
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long slot = accounts.getDirectorySlot(
+                    SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)), getMarketId(MESSAGE.get(entry)));
+            TARGET.set(entry, slot);
+            IndexArray.touchSlot(slot);
+        }
+        prefetchTargets(cancels, cancelsEnd);
+        prefetchTargets(amends, amendsEnd);
+    }
+
+    private void prefetchPositions() {
+
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long position = accounts.getPositionAt(UnsafeApi.getInt(TARGET.get(entry)));
+            TARGET.set(entry, position);
+            Prefetcher.touchRecord(position);
+            markets.prefetchLevelTail(LEVEL_ID.get(entry));
+        }
+        prefetchNewOrders();
+        followIdChains(cancels, cancelsEnd);
+        followIdChains(amends, amendsEnd);
     }
 
     /** Steps past a newer order in the same bucket. */
-    private void followIdChains(Changes changes) {
-        for (int i = 0; i < changes.count; i++) {
-            long order = changes.targets[i];
-            long orderId = WireFields.ORDER_ID.get(changes.messages[i]);
+    private void followIdChains(long firstEntry, long endEntry) {
+        for (long entry = firstEntry; entry < endEntry; entry += ENTRY_BYTES) {
+            long order = TARGET.get(entry);
+            long orderId = WireFields.ORDER_ID.get(MESSAGE.get(entry));
             if (OrderRecord.ORDER_ID.get(order) > orderId && orderId != 0) {
-                changes.targets[i] = orders.getRecord(OrderRecord.ID_CHAIN_NEXT.get(order));
-                OrderRecord.queueBothLines(queue, changes.targets[i]);
+                TARGET.set(entry, getOrder(OrderRecord.ID_CHAIN_NEXT.get(order)));
+                OrderRecord.prefetchBothLines(TARGET.get(entry));
             }
         }
     }
 
-    private void collectTakers() {
-        for (int i = 0; i < takerCount; i++) {
-            long message = placeMessages[takerIndexes[i]];
+    private void prefetchNewOrders() {
+        int placeCount = (int) (placesEnd - places) / ENTRY_BYTES;
+        int cancelCount = (int) (cancelsEnd - cancels) / ENTRY_BYTES;
+        for (int i = 0; i < Math.min(placeCount, Math.max(0, placeCount - cancelCount) + 16); i++) {
+            OrderRecord.prefetchBothLines(knownOrders.table.peekAllocation(i));
+        }
+        for (int i = 0; i < placeCount + IndexArray.SLOTS_PER_LINE; i += IndexArray.SLOTS_PER_LINE) {
+            knownOrders.orderById.prefetchBucket(GlobalRecord.LAST_ORDER_ID.get(global) + i);
+        }
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            long message = MESSAGE.get(entry);
+            if (WireFields.hasText(message)) {
+                prefetcher.touchLine(getClientIdSlot(entry));
+            }
+            int attributes = OrderRecord.packAttributes(0, 0, WireFields.FLAGS.get(message), 0);
             Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
             if (market == null) {
                 continue;
             }
-            BookSide oppositeBook = market.getBook(Sides.getOpposite(WireFields.SIDE.get(message) & 1));
-            int attributes = OrderRecord.packAttributes(0, 0, WireFields.FLAGS.get(message), 0);
-            if (oppositeBook.isReachedBy((int) WireFields.PRICE_TICKS.get(message))
-                    || (attributes & OrderRecord.MARKET_ORDER) != 0) {
-                makers.addTaker(
-                        oppositeBook, (int) WireFields.QUANTITY_LOTS.get(message), placeOwners[takerIndexes[i]]);
+            Prefetcher.touchRecord(market.record);
+            if ((attributes & OrderRecord.POST_ONLY) == 0) {
+                BookSide oppositeBook = market.getBook(Sides.getOpposite(getSide(message)));
+                if (oppositeBook.isReachedBy((int) WireFields.PRICE_TICKS.get(message))
+                        || (attributes & OrderRecord.MARKET_ORDER) != 0) {
+                    makers.addTaker(oppositeBook, (int) WireFields.QUANTITY_LOTS.get(message), TARGET.get(entry));
+                }
             }
         }
     }
 
-    private void queuePositionsAndLevels() {
-        for (int i = 0; i < placeCount; i++) {
-            long message = placeMessages[i];
-            placeOwners[i] = accounts.positions.getRecord(UnsafeApi.getInt(placeOwners[i]));
-            queue.addRecord(placeOwners[i]);
-            queueRestLevel(i, BookSide.getBookId(getMarketId(message), WireFields.SIDE.get(message) & 1), (int)
-                    WireFields.PRICE_TICKS.get(message));
-        }
-        for (int i = 0; i < Math.min(placeCount, Math.max(0, placeCount - cancels.count) + 16); i++) {
-            OrderRecord.queueBothLines(queue, orders.peekAllocation(i));
-        }
-        for (int i = 0; i < placeCount + BUCKETS_PER_LINE; i += BUCKETS_PER_LINE) {
-            queue.addAddress(knownOrders.orderById.getBucket(GlobalRecord.LAST_ORDER_ID.get(global) + i));
-        }
-    }
-
-    private void queueCancelNeighbours() {
-        for (int i = 0; i < cancels.count; i++) {
-            long order = cancels.targets[i];
-            queueBookNeighbours(order);
-            PositionRecord.ORDERS.queueNeighbours(queue, orders, order);
-        }
-    }
-
-    private void queueAmendNeighbours() {
-        for (int i = 0; i < amends.count; i++) {
-            long order = amends.targets[i];
-            queueBookNeighbours(order);
-            int priceTicks = (int) WireFields.AMEND_PRICE_TICKS.get(amends.messages[i]);
-            queueRestLevel(
-                    placeCount + i,
+    private void prefetchNeighbours() {
+        makers.advanceTakers();
+        for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
+            long order = TARGET.get(entry);
+            prefetchBookRemoval(order);
+            int priceTicks = (int) WireFields.AMEND_PRICE_TICKS.get(MESSAGE.get(entry));
+            prefetchRestLevel(
+                    entry,
                     BookSide.getBookId(OrderRecord.MARKET_ID.get(order), OrderRecord.getSide(order)),
                     priceTicks == 0 ? OrderRecord.PRICE_TICKS.get(order) : priceTicks);
         }
-    }
-
-    private void queueBookNeighbours(long order) {
-        queue.addRecord(accounts.positions.getRecord(OrderRecord.POSITION.get(order)));
-        markets.queueBookRemoval(queue, order);
-        markMarket(OrderRecord.MARKET_ID.get(order));
-    }
-
-    private void queueRestLevel(int restIndex, int bookId, int priceTicks) {
-        restLevelIds[restIndex] = markets.guessLevelId(bookId, priceTicks);
-        markets.queueLevel(queue, restLevelIds[restIndex]);
-    }
-
-    private void touchMarkets() {
-        for (int word = 0; word < marketBits.length; word++) {
-            for (long bits = marketBits[word]; bits != 0; bits &= bits - 1) {
-                Market market = markets.findMarket(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
-                if (market != null) {
-                    queue.addRecord(market.record);
-                    prefetcher.keepValue(market.getMaxMarkTicks()
-                            + market.getBook(Sides.BUY).getOrderCount()
-                            + market.getBook(Sides.SELL).getOrderCount());
-                }
-            }
-            marketBits[word] = 0;
+        for (long entry = cancels; entry < cancelsEnd; entry += ENTRY_BYTES) {
+            long order = TARGET.get(entry);
+            prefetchBookRemoval(order);
+            PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, order);
         }
     }
 
-    private void queueListTails() {
-        for (int i = 0; i < placeCount; i++) {
-            long sideBlock = PositionRecord.getSideBlock(placeOwners[i], WireFields.SIDE.get(placeMessages[i]) & 1);
-            PositionRecord.ORDERS.queueTail(queue, orders, sideBlock);
+    private void prefetchBookRemoval(long order) {
+        Prefetcher.touchRecord(accounts.getPositionAt(OrderRecord.POSITION.get(order)));
+        markets.prefetchBookRemoval(order);
+    }
+
+    private void prefetchRestLevel(long entry, int bookId, int priceTicks) {
+        int levelId = markets.guessLevelId(bookId, priceTicks);
+        LEVEL_ID.set(entry, levelId);
+        markets.prefetchLevel(levelId);
+    }
+
+    private void prefetchTails() {
+        makers.advanceTakers();
+        for (long entry = places; entry < placesEnd; entry += ENTRY_BYTES) {
+            PositionRecord.ORDERS.prefetchTail(
+                    ordersAddress, PositionRecord.getSideBlock(TARGET.get(entry), getSide(MESSAGE.get(entry))));
         }
-        for (int i = 0; i < placeCount + amends.count; i++) {
-            markets.queueLevelTail(queue, restLevelIds[i]);
+        for (long entry = amends; entry < amendsEnd; entry += ENTRY_BYTES) {
+            markets.prefetchLevelTail(LEVEL_ID.get(entry));
         }
     }
 
-    private void markMarket(int marketId) {
-        marketBits[marketId >>> 6] |= 1L << marketId;
-    }
-
-    /** Returns where the search for the message's client order id starts, or a zero record if it has no valid one. */
-    private long getClientIdSlot(long session, long message) {
-        long id = input.loadClientOrderId(message);
+    /** Returns where the search for the entry's client order id starts, or a zero record if it has no valid one. */
+    private long getClientIdSlot(long entry) {
+        long id = input.loadClientOrderId(MESSAGE.get(entry));
         return id == NO_RECORD
-                ? orders.getRecord(NO_INDEX)
-                : knownOrders.getClientIdSlot(SessionRecord.ACCOUNT_ID.get(session), id);
+                ? getOrder(NO_INDEX)
+                : knownOrders.getClientIdSlot(SessionRecord.ACCOUNT_ID.get(SESSION.get(entry)), id);
+    }
+
+    private long getOrder(int index) {
+        return OrderRecord.TYPE.getRecord(ordersAddress, index);
+    }
+
+    private static int getSide(long placeMessage) {
+        return WireFields.SIDE.get(placeMessage) & 1;
     }
 
     private static int getMarketId(long placeMessage) {

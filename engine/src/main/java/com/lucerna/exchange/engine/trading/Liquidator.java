@@ -28,6 +28,7 @@ final class Liquidator {
     private final OrderRemover remover;
     private final EventWriter events;
     private final Trade trade;
+    private final MakerPrefetcher makers;
 
     // The order in progress. Equity and margin are exact, and are updated after each fill.
     private long account;
@@ -46,6 +47,7 @@ final class Liquidator {
             EventWriter events) {
         this.state = state;
         trade = new Trade(state);
+        makers = new MakerPrefetcher(state);
         this.margin = margin;
         this.ledger = ledger;
         this.matcher = matcher;
@@ -92,6 +94,7 @@ final class Liquidator {
         int stepCount = 0;
         for (; needsStep(stepCount) && book.isReachedBy(limitTicks); stepCount++) {
             long maker = book.findFirstOrder(book.getBestLevelId());
+            makers.prefetchSuccessors(book, maker);
             // The account's own orders were voided when its liquidation began, so there is no self-trade.
             if (state.openOrders.isVoidedOrExpired(maker, state.getNowMs())) {
                 remover.removeVoidedOrExpired(maker, market);

@@ -2,12 +2,13 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
-import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 
@@ -15,9 +16,11 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 final class MakerPrefetcher {
     private static final int BOOK_COUNT = 2 * (EngineLimits.MAX_MARKET_ID + 1);
 
-    private final ExchangeState state;
-    private final Table orders;
-    private final PrefetchQueue queue;
+    private final Markets markets;
+    private final OpenOrders openOrders;
+    private final SequentialIdIndex orderById;
+    private final long ordersAddress;
+
     private final BookSide[] books;
     /** For each taker, the maker order whose lines were requested last. */
     private final long[] makers;
@@ -29,17 +32,18 @@ final class MakerPrefetcher {
 
     private int takerCount;
 
-    MakerPrefetcher(ExchangeState state, PrefetchQueue queue) {
-        this.queue = queue;
-        this.state = state;
-        orders = state.knownOrders.table;
+    MakerPrefetcher(ExchangeState state) {
+        markets = state.markets;
+        openOrders = state.openOrders;
+        orderById = state.knownOrders.orderById;
+        ordersAddress = state.knownOrders.table.getAddress();
         books = new BookSide[BOOK_COUNT];
         makers = new long[BOOK_COUNT];
         remainingLots = new long[BOOK_COUNT];
     }
 
     void addTaker(BookSide oppositeBook, int lots, long position) {
-        PositionRecord.queueBothLines(queue, position);
+        PositionRecord.prefetchBothLines(position);
         int earlierIndex = takerIndexByBookId[oppositeBook.getId()];
         if (earlierIndex < takerCount && books[earlierIndex].getId() == oppositeBook.getId()) {
             remainingLots[earlierIndex] += lots;
@@ -49,20 +53,18 @@ final class MakerPrefetcher {
         books[takerCount] = oppositeBook;
         makers[takerCount] = NO_RECORD;
         remainingLots[takerCount++] = lots;
-        state.markets.queueLevel(queue, oppositeBook.getBestLevelId());
+        markets.prefetchLevel(oppositeBook.getBestLevelId());
     }
 
-    /** Takes up to {@code maxStageCount} steps of every walk, and touches what is queued. */
+    /** Takes up to {@code maxStageCount} steps of every walk. */
     void finishWalks(int maxStageCount) {
         for (int i = 0; i < maxStageCount && takerCount > 0; i++) {
-            queue.touchLines();
             advanceTakers();
         }
-        queue.touchLines();
         takerCount = 0;
     }
 
-    /** Queues what a fill of each taker's present maker needs, and moves on to the next maker. */
+    /** Prefetches what a fill of each taker's present maker needs, and moves on to the next maker. */
     void advanceTakers() {
         int keptCount = 0;
         for (int i = 0; i < takerCount; i++) {
@@ -72,12 +74,12 @@ final class MakerPrefetcher {
             if (maker == NO_RECORD) {
                 maker = book.findFirstOrder(book.getBestLevelId());
             } else {
-                queueFill(maker);
+                prefetchFill(maker);
                 lots -= OrderRecord.getRemainingLots(maker);
                 maker = lots >= 0 ? book.findNextOrder(maker) : NO_RECORD;
             }
             if (maker != NO_RECORD) {
-                OrderRecord.queueBothLines(queue, maker);
+                OrderRecord.prefetchBothLines(maker);
                 books[keptCount] = book;
                 makers[keptCount] = maker;
                 remainingLots[keptCount++] = lots;
@@ -86,16 +88,25 @@ final class MakerPrefetcher {
         takerCount = keptCount;
     }
 
-    private void queueParty(int accountId, long position) {
-        long account = state.accounts.getAccount(accountId);
-        queue.addRecord(account);
-        queue.addAddress(account + AccountRecord.MAX_MAINTENANCE_MARGIN.offset());
-        PositionRecord.queueBothLines(queue, position);
+    /**
+     * Prefetches for the two orders behind {@code maker}, which is about to trade. In a sweep that nothing prefetched, the
+     * misses of each fill then overlap the previous fill.
+     */
+    void prefetchSuccessors(BookSide book, long maker) {
+        long nextMaker = book.findNextOrder(maker);
+        if (nextMaker != NO_RECORD) {
+            prefetchFill(nextMaker);
+            long thirdMaker = book.findNextOrder(nextMaker);
+            if (thirdMaker != NO_RECORD) {
+                OrderRecord.prefetchBothLines(thirdMaker);
+            }
+        }
     }
 
-    private void queueFill(long maker) {
-        queueParty(OrderRecord.ACCOUNT_ID.get(maker), state.openOrders.getPosition(maker));
-        queue.addAddress(state.knownOrders.orderById.getBucket(OrderRecord.ORDER_ID.get(maker)));
-        PositionRecord.ORDERS.queueNeighbours(queue, orders, maker);
+    private void prefetchFill(long maker) {
+        AccountRecord.prefetchBothLines(openOrders.getAccount(maker));
+        PositionRecord.prefetchBothLines(openOrders.getPosition(maker));
+        orderById.prefetchBucket(OrderRecord.ORDER_ID.get(maker));
+        PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, maker);
     }
 }

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -31,7 +30,7 @@ final class MarginCalculator {
 
     private final Accounts accounts;
     private final Markets markets;
-    private final PrefetchQueue queue = new PrefetchQueue();
+
     private final long[] exposedPositions = new long[EngineLimits.MAX_MARKET_ID + 1];
 
     MarginCalculator(ExchangeState state) {
@@ -49,12 +48,8 @@ final class MarginCalculator {
 
     /** Starts loading what {@link #evaluateAccount} and {@link #computeInitialMargin} read. */
     void prefetchPositions(long account) {
-        int accountId = AccountRecord.ACCOUNT_ID.get(account);
-        for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
-            queue.addField(accounts.getPosition(accountId, marketId), PositionRecord.RANKING_NUMBER);
-        }
-        accounts.prefetchPositions(queue, accountId, markets.getListedMarkets());
+        accounts.prefetchPositions(AccountRecord.ACCOUNT_ID.get(account), markets.getListedMarkets());
+        accounts.prefetchNonzeroPositions(account);
     }
 
     /** Computes the exact values in O(nonzero positions), and renews the account's bounds of them. */
@@ -206,6 +201,8 @@ final class MarginCalculator {
 
     private long getMinEquity(long account) {
         if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) != markets.getEnvelopeVersion()) {
+            accounts.prefetchDirectory(account);
+            accounts.prefetchNonzeroPositions(account);
             evaluateAccount(account);
         }
         return AccountRecord.CASH.get(account) + AccountRecord.MIN_POSITION_VALUE.get(account);

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OpenOrders;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Matcher {
     static final int MAX_STEP_COUNT = 512;
 
-    private final ExchangeState state;
+    private final long global;
     private final OpenOrders openOrders;
     private final MarginCalculator margin;
     private final Ledger ledger;
@@ -37,7 +38,7 @@ final class Matcher {
             OrderRemover remover,
             EventWriter events,
             CommandResult result) {
-        this.state = state;
+        global = state.global;
         trade = new Trade(state);
         this.margin = margin;
         this.ledger = ledger;
@@ -113,7 +114,7 @@ final class Matcher {
         int status = remainingLots == 0 ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_OPEN;
         events.emitOrderEvent(maker, status, OrderReason.TRADED);
         if (remainingLots == 0) {
-            openOrders.closeOrder(maker, market, status, state.getNowMs());
+            openOrders.closeOrder(maker, market, status, GlobalRecord.TIME_MS.get(global));
         }
         addCounterparty(position);
     }
@@ -147,7 +148,7 @@ final class Matcher {
     }
 
     private @Nullable OrderReason takeStep(long taker, long maker, Market market) {
-        if (openOrders.isVoidedOrExpired(maker, state.getNowMs())) {
+        if (openOrders.isVoidedOrExpired(maker, GlobalRecord.TIME_MS.get(global))) {
             remover.removeVoidedOrExpired(maker, market);
             return null;
         }
@@ -181,8 +182,7 @@ final class Matcher {
                 market, BookAction.ADD, order, OrderRecord.PRICE_TICKS.get(order), OrderRecord.getRemainingLots(order));
         OrderRecord.PRIORITY.set(order, priority);
         openOrders.addToBook(order, market);
-        MarginCalculator.reserveExposure(
-                state.accounts.getAccount(OrderRecord.ACCOUNT_ID.get(order)), openOrders.getPosition(order), market);
+        MarginCalculator.reserveExposure(openOrders.getAccount(order), openOrders.getPosition(order), market);
         events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
         result.describeOrder(order, OrderRecord.STATUS_OPEN);
     }
@@ -194,6 +194,6 @@ final class Matcher {
         }
         events.emitOrderEvent(order, status, reason);
         result.describeOrder(order, status);
-        openOrders.closeOrder(order, market, status, state.getNowMs());
+        openOrders.closeOrder(order, market, status, GlobalRecord.TIME_MS.get(global));
     }
 }

@@ -43,29 +43,41 @@ import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import org.agrona.UnsafeApi;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.sbe.MessageFlyweight;
-import org.jspecify.annotations.Nullable;
 
 /** What makes a message of one template well formed. A decoder may read only messages that passed this check. */
 final class MessageFormat {
     /** Where a message is allowed. */
     enum Role {
-        INPUT,
-        COMMAND,
-        ADMIN_COMMAND,
-        QUERY
+        INPUT(1),
+        COMMAND(2),
+        ADMIN_COMMAND(3),
+        QUERY(4);
+
+        private final int id;
+
+        Role(int id) {
+            this.id = id;
+        }
     }
 
     /** What follows the fixed block. */
     private enum Tail {
-        NONE,
-        SHORT_TEXT,
-        BYTES,
-        GROUP
+        NONE(0, 0),
+        SHORT_TEXT(1, 0xFF),
+        BYTES(Short.BYTES, 0xFFFF),
+        GROUP(GroupSizeEncodingDecoder.ENCODED_LENGTH, 0);
+
+        private final int headerBytes;
+        private final int lengthMask;
+
+        Tail(int headerBytes, int lengthMask) {
+            this.headerBytes = headerBytes;
+            this.lengthMask = lengthMask;
+        }
     }
 
     static final int MALFORMED = -1;
 
-    private static final int GROUP_HEADER_BYTES = GroupSizeEncodingDecoder.ENCODED_LENGTH;
     private static final int MAX_FLAG = Flag.YES.value();
     private static final int ALL_ORDER_FLAGS = 0b111;
     private static final int ALL_SCOPES = 0b11111;
@@ -77,7 +89,21 @@ final class MessageFormat {
                     | ALL_ORDER_FLAGS << 16
                     | SelfTradeMode.CANCEL_BOTH.value() << 24);
 
-    private static final @Nullable MessageFormat[] FORMAT_BY_TEMPLATE_ID = new MessageFormat[256];
+    // The columns of RULES.
+    private static final int ROLE = 0;
+    private static final int HEADER = 1;
+    private static final int MIN_LENGTH = 2;
+    private static final int TAIL_LENGTH_MASK = 3;
+    private static final int GROUP_BLOCK_LENGTH = 4;
+    /** All ones if the message is an order. */
+    private static final int ORDER_ENUM_MASK = 5;
+    /** One further byte with a limit: its offset times 256, plus its highest value. */
+    private static final int BYTE_LIMIT = 6;
+
+    private static final int ROW_LENGTH = 8;
+
+    /** A row for each template id; that of an unknown one is zero. Unlike objects, it is read without any check. */
+    private static final int[] RULES = new int[ROW_LENGTH << Byte.SIZE];
 
     static {
         define(Role.INPUT, new SourceInputDecoder(), Tail.NONE);
@@ -100,16 +126,16 @@ final class MessageFormat {
                 .limitByte(MassCancelDecoder.sideEncodingOffset(), SideFilter.SELL.value());
         define(Role.COMMAND, new SetDeadManSwitchDecoder(), Tail.NONE);
         define(Role.COMMAND, new WithdrawDecoder(), Tail.NONE);
-        define(Role.COMMAND, new ReportPricesDecoder(), Tail.GROUP).groupBlockLength =
-                ReportPricesDecoder.PricesDecoder.sbeBlockLength();
+        define(Role.COMMAND, new ReportPricesDecoder(), Tail.GROUP)
+                .setColumn(GROUP_BLOCK_LENGTH, ReportPricesDecoder.PricesDecoder.sbeBlockLength());
         define(Role.COMMAND, new AdministerDecoder(), Tail.BYTES);
 
         define(Role.ADMIN_COMMAND, new SetAccountDecoder(), Tail.NONE);
         define(Role.ADMIN_COMMAND, new IssueKeyDecoder(), Tail.NONE)
                 .limitByte(IssueKeyDecoder.scopesEncodingOffset(), ALL_SCOPES);
         define(Role.ADMIN_COMMAND, new RevokeKeyDecoder(), Tail.NONE);
-        define(Role.ADMIN_COMMAND, new SetMarketDecoder(), Tail.GROUP).groupBlockLength =
-                SetMarketDecoder.TiersDecoder.sbeBlockLength();
+        define(Role.ADMIN_COMMAND, new SetMarketDecoder(), Tail.GROUP)
+                .setColumn(GROUP_BLOCK_LENGTH, SetMarketDecoder.TiersDecoder.sbeBlockLength());
         define(Role.ADMIN_COMMAND, new SetMarketModeDecoder(), Tail.NONE)
                 .limitByte(SetMarketModeDecoder.modeEncodingOffset(), MarketMode.HALTED.value());
         define(Role.ADMIN_COMMAND, new SetEpochScheduleDecoder(), Tail.NONE);
@@ -127,22 +153,11 @@ final class MessageFormat {
         define(Role.QUERY, new ExchangeQueryDecoder(), Tail.NONE);
     }
 
-    private final Role role;
-    private final Tail tail;
-    private final int header;
-    private final int fixedLength;
-    private int groupBlockLength;
-    /** All ones if the message is an order. */
-    private int orderEnumMask;
-    // One further byte with a limit.
-    private int limitOffset;
-    private int maxValue = 0xFF;
+    /** The start of this template's row in {@link #RULES}. */
+    private final int row;
 
-    private MessageFormat(Role role, MessageDecoderFlyweight decoder, Tail tail) {
-        this.role = role;
-        this.tail = tail;
-        header = packHeader(decoder);
-        fixedLength = Messages.HEADER_BYTES + decoder.sbeBlockLength();
+    private MessageFormat(int templateId) {
+        row = templateId * ROW_LENGTH;
     }
 
     /** Returns a message's header as a little-endian integer. */
@@ -157,51 +172,54 @@ final class MessageFormat {
     static int classifyMessage(Role role, long message, int length) {
         // A message shorter than its header fails the length check.
         int templateId = WireFields.TEMPLATE_ID.get(message);
-        MessageFormat format = FORMAT_BY_TEMPLATE_ID[templateId];
-        boolean isWellFormed = format != null
-                && format.role == role
-                && format.header == WireFields.HEADER.get(message)
-                && format.hasExactLength(message + format.fixedLength, length - format.fixedLength)
-                && format.hasDefinedValues(message);
+        int row = templateId * ROW_LENGTH;
+        boolean isWellFormed = RULES[row + ROLE] == role.id
+                && RULES[row + HEADER] == WireFields.HEADER.get(message)
+                && computeLength(row, message) == length
+                && hasDefinedValues(row, message);
         return isWellFormed ? templateId : MALFORMED;
     }
 
-    /** A read beyond the message's end stays within the input buffer's slack, and then the lengths differ. */
-    private boolean hasExactLength(long tailAddress, int tailLength) {
-        if (tail == Tail.SHORT_TEXT) {
-            return tailLength == 1 + (UnsafeApi.getByte(tailAddress) & 0xFF);
+    /** A read beyond the message's end stays within the input buffer's slack, and then the result exceeds its length. */
+    private static int computeLength(int row, long message) {
+        long tail = WireFields.getTail(message);
+        int firstWord = UnsafeApi.getChar(tail);
+        int groupBlockLength = RULES[row + GROUP_BLOCK_LENGTH];
+        if (groupBlockLength == 0) {
+            return RULES[row + MIN_LENGTH] + (firstWord & RULES[row + TAIL_LENGTH_MASK]);
         }
-        if (tail == Tail.BYTES) {
-            return tailLength == Short.BYTES + UnsafeApi.getChar(tailAddress);
-        }
-        if (tail == Tail.GROUP) {
-            return UnsafeApi.getChar(tailAddress) == groupBlockLength
-                    && tailLength
-                            == GROUP_HEADER_BYTES + groupBlockLength * UnsafeApi.getChar(tailAddress + Short.BYTES);
-        }
-        return tailLength == 0;
+        return firstWord == groupBlockLength
+                ? RULES[row + MIN_LENGTH] + groupBlockLength * UnsafeApi.getChar(tail + Short.BYTES)
+                : MALFORMED;
     }
 
-    private boolean hasDefinedValues(long message) {
-        int orderEnums = UnsafeApi.getInt(message + WireFields.SIDE.offset()) & orderEnumMask;
+    private static boolean hasDefinedValues(int row, long message) {
+        int orderEnums = UnsafeApi.getInt(message + WireFields.SIDE.offset()) & RULES[row + ORDER_ENUM_MASK];
+        int limit = RULES[row + BYTE_LIMIT];
         // Adding 127 less its limit to a byte sets its top bit if it exceeds that limit.
         return ((orderEnums | (orderEnums + ORDER_ENUM_BIAS)) & TOP_BITS) == 0
-                && (UnsafeApi.getByte(message + limitOffset) & 0xFF) <= maxValue;
+                && (UnsafeApi.getByte(message + (limit >>> Byte.SIZE)) & 0xFF) <= (limit & 0xFF);
     }
 
     private static MessageFormat define(Role role, MessageDecoderFlyweight decoder, Tail tail) {
-        MessageFormat format = new MessageFormat(role, decoder, tail);
-        FORMAT_BY_TEMPLATE_ID[decoder.sbeTemplateId()] = format;
-        return format;
+        return new MessageFormat(decoder.sbeTemplateId())
+                .setColumn(ROLE, role.id)
+                .setColumn(HEADER, packHeader(decoder))
+                .setColumn(MIN_LENGTH, Messages.HEADER_BYTES + decoder.sbeBlockLength() + tail.headerBytes)
+                .setColumn(TAIL_LENGTH_MASK, tail.lengthMask)
+                .setColumn(BYTE_LIMIT, 0xFF);
     }
 
     private void limitByte(int blockOffset, int maxByteValue) {
-        limitOffset = Messages.HEADER_BYTES + blockOffset;
-        maxValue = maxByteValue;
+        setColumn(BYTE_LIMIT, (Messages.HEADER_BYTES + blockOffset) << Byte.SIZE | maxByteValue);
     }
 
     private MessageFormat limitOrderEnums() {
-        orderEnumMask = -1;
+        return setColumn(ORDER_ENUM_MASK, -1);
+    }
+
+    private MessageFormat setColumn(int column, int value) {
+        RULES[row + column] = value;
         return this;
     }
 }

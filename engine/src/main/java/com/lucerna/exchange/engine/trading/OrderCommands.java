@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -11,6 +12,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -23,7 +25,9 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
 final class OrderCommands {
-    private final ExchangeState state;
+    private final long global;
+    private final Markets markets;
+    private final Accounts accounts;
     private final KnownOrders knownOrders;
     private final OpenOrders openOrders;
     private final InputBuffer input;
@@ -47,7 +51,9 @@ final class OrderCommands {
             OrderRemover remover,
             EventWriter events,
             CommandResult result) {
-        this.state = state;
+        global = state.global;
+        markets = state.markets;
+        accounts = state.accounts;
         this.input = input;
         this.entryChecks = entryChecks;
         this.matcher = matcher;
@@ -95,7 +101,7 @@ final class OrderCommands {
             }
             attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
         }
-        Market market = state.markets.findMarket(WireFields.MARKET_ID.get(message));
+        Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
         if (market == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
@@ -112,8 +118,7 @@ final class OrderCommands {
             return ResultCode.ORDER_NOT_OPEN;
         }
         result.describeOrder(order, OrderRecord.STATUS_CANCELLED);
-        remover.removeOrder(
-                order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)), OrderReason.CANCEL_REQUESTED);
+        remover.removeOrder(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), OrderReason.CANCEL_REQUESTED);
         return ResultCode.OK;
     }
 
@@ -125,7 +130,7 @@ final class OrderCommands {
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             return ResultCode.INVALID_TRIGGER;
         }
-        Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
+        Market market = markets.getMarket(OrderRecord.MARKET_ID.get(order));
         if (market.hasMode(MarketMode.CANCEL_ONLY) || market.hasMode(MarketMode.HALTED)) {
             return ResultCode.MARKET_MODE;
         }
@@ -181,7 +186,7 @@ final class OrderCommands {
         long order = findKnownOrder(knownOrders, input, accountId, message);
         boolean isChangeable = order != NO_RECORD
                 && OrderRecord.isOpen(order)
-                && !openOrders.isVoidedOrExpired(order, state.getNowMs());
+                && !openOrders.isVoidedOrExpired(order, GlobalRecord.TIME_MS.get(global));
         return isChangeable ? order : NO_RECORD;
     }
 
@@ -197,7 +202,9 @@ final class OrderCommands {
         if ((attributes & OrderRecord.MARKET_ORDER) == 0 && !market.isValidPrice(WireFields.PRICE_TICKS.get(message))) {
             return ResultCode.INVALID_PRICE;
         }
-        if ((attributes & OrderRecord.HAS_EXPIRY) != 0 ? expireTimeMs <= state.getNowMs() : expireTimeMs != 0) {
+        if ((attributes & OrderRecord.HAS_EXPIRY) != 0
+                ? expireTimeMs <= GlobalRecord.TIME_MS.get(global)
+                : expireTimeMs != 0) {
             return ResultCode.INVALID_EXPIRY;
         }
         if (market.getMarkTicks() == 0) {
@@ -211,7 +218,7 @@ final class OrderCommands {
     }
 
     private ResultCode checkAccount(int accountId, int attributes) {
-        long account = state.accounts.getAccount(accountId);
+        long account = accounts.getAccount(accountId);
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
@@ -220,12 +227,12 @@ final class OrderCommands {
                         >= (maxOpenOrders == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : maxOpenOrders)
                 || openOrders.getOpenCount() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
-                || state.accounts.getCash(Limits.FEE_ACCOUNT_ID) > EngineLimits.BALANCE_LIMIT;
+                || accounts.getCash(Limits.FEE_ACCOUNT_ID) > EngineLimits.BALANCE_LIMIT;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
 
     private ResultCode admitOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
-        long position = state.accounts.claimPosition(accountId, market.id);
+        long position = accounts.claimPosition(accountId, market.id);
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {
@@ -244,14 +251,14 @@ final class OrderCommands {
 
     private long createOrder(long position, Market market, long clientOrderId) {
         long order = knownOrders.table.allocateRecord();
-        OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(state.global, 1));
+        OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(global, 1));
         OrderRecord.ATTRIBUTES.set(order, request.attributes);
         OrderRecord.MARKET_ID.set(order, market.id);
         OrderRecord.ACCOUNT_ID.set(order, request.accountId);
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
         OrderRecord.QUANTITY_LOTS.set(order, request.lots);
-        OrderRecord.POSITION.set(order, state.accounts.positions.getIndex(position));
-        OrderRecord.CREATE_TIME_MS.set(order, state.getNowMs());
+        OrderRecord.POSITION.set(order, accounts.getPositionIndex(position));
+        OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global));
         if (clientOrderId != NO_RECORD) {
             ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
         }

@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
@@ -37,7 +37,7 @@ final class OrderQueries {
     private final UnsafeBuffer cursor = new UnsafeBuffer(new byte[CURSOR_LENGTH]);
     private final UnsafeBuffer clientOrderId = new UnsafeBuffer(0, 0);
     private final long[] rowOrders = new long[MAX_ROW_COUNT];
-    private final PrefetchQueue queue = new PrefetchQueue();
+
     private int rowCount;
     private final OrdersReplyEncoder ordersReply = new OrdersReplyEncoder();
 
@@ -75,7 +75,7 @@ final class OrderQueries {
         int cursorListKey = cursor.getChar(0, ByteOrder.LITTLE_ENDIAN) << Byte.SIZE | cursorSide;
         long cursorOrderId = cursor.getLong(CURSOR_ORDER_ID_OFFSET, ByteOrder.LITTLE_ENDIAN);
         int rowLimit = ReplyWriter.selectRowLimit(query.maxCount(), MAX_ROW_COUNT);
-        state.accounts.prefetchPositions(queue, accountId, markets);
+        state.accounts.prefetchPositions(accountId, markets);
         prefetchLists(accountId, markets, cursorListKey >>> Byte.SIZE, rowLimit);
         rowCount = 0;
         for (int i = 0; i < 2 * markets.length && rowCount < rowLimit; i++) {
@@ -89,7 +89,6 @@ final class OrderQueries {
                         rowLimit);
             }
         }
-        queue.touchLines();
         if (rowCount == rowLimit) {
             long lastOrder = rowOrders[rowCount - 1];
             cursor.putChar(0, (char) OrderRecord.MARKET_ID.get(lastOrder), ByteOrder.LITTLE_ENDIAN);
@@ -108,17 +107,16 @@ final class OrderQueries {
                     PositionRecord.getSideBlock(state.accounts.getPosition(accountId, markets[i / 2].id), i % 2);
             if (markets[i / 2].id > cursorMarketId && PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock) > 0) {
                 orderCount += PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock);
-                rowOrders[listCount++] = PositionRecord.ORDERS.findFirst(orders, sideBlock);
+                rowOrders[listCount++] = PositionRecord.ORDERS.findFirst(orders.getAddress(), sideBlock);
             }
         }
         for (int stepCount = 0; listCount > 1 && stepCount < rowLimit; stepCount += listCount) {
             int keptCount = 0;
             for (int i = 0; i < listCount; i++) {
-                queue.addRecord(rowOrders[i]);
+                Prefetcher.touchRecord(rowOrders[i]);
             }
-            queue.touchLines();
             for (int i = 0; i < listCount; i++) {
-                rowOrders[keptCount] = PositionRecord.ORDERS.findNext(orders, rowOrders[i]);
+                rowOrders[keptCount] = PositionRecord.ORDERS.findNext(orders.getAddress(), rowOrders[i]);
                 keptCount += rowOrders[keptCount] == NO_RECORD ? 0 : 1;
             }
             listCount = keptCount;
@@ -133,11 +131,13 @@ final class OrderQueries {
                 && state.openOrders.getPosition(anchor) == position
                 && OrderRecord.getSide(anchor) == side;
         long order = isAnchorInList
-                ? PositionRecord.ORDERS.findNext(orders, anchor)
+                ? PositionRecord.ORDERS.findNext(orders.getAddress(), anchor)
                 : state.openOrders.findOrderAfter(position, side, afterOrderId);
-        for (; order != NO_RECORD && rowCount < rowLimit; order = PositionRecord.ORDERS.findNext(orders, order)) {
+        for (;
+                order != NO_RECORD && rowCount < rowLimit;
+                order = PositionRecord.ORDERS.findNext(orders.getAddress(), order)) {
             rowOrders[rowCount++] = order;
-            OrderRecord.queueBothLines(queue, order);
+            OrderRecord.prefetchBothLines(order);
         }
     }
 

@@ -2,7 +2,6 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -24,14 +23,16 @@ final class OrderRemover {
     private static final int INPUT_BYTES_PER_REMOVAL = 64;
 
     private final ExchangeState state;
+    private final long global;
     private final OpenOrders openOrders;
     private final EventWriter events;
     private final CommandResult result;
-    private final PrefetchQueue queue = new PrefetchQueue();
+
     private final RemovalPrefetcher prefetcher;
 
     OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
         this.state = state;
+        global = state.global;
         this.events = events;
         this.result = result;
         openOrders = state.openOrders;
@@ -43,7 +44,7 @@ final class OrderRemover {
             events.emitBookEvent(market, BookAction.REMOVE, order, OrderRecord.PRICE_TICKS.get(order), 0);
         }
         events.emitOrderEvent(order, OrderRecord.STATUS_CANCELLED, reason);
-        openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, state.getNowMs());
+        openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, GlobalRecord.TIME_MS.get(global));
     }
 
     void removeVoidedOrExpired(long order, Market market) {
@@ -81,8 +82,8 @@ final class OrderRemover {
         if (AccountRecord.OPEN_ORDER_COUNT.get(state.accounts.getAccount(accountId)) == 0) {
             return 0;
         }
-        state.accounts.prefetchPositions(queue, accountId, markets);
-        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(state.global);
+        state.accounts.prefetchPositions(accountId, markets);
+        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
         long orderCount = 0;
         for (Market market : markets) {
             long position = state.accounts.getPosition(accountId, market.id);
@@ -99,14 +100,16 @@ final class OrderRemover {
     }
 
     boolean hasDueRemovals() {
-        return openOrders.findNextRemoval(state.getNowMs()) != NO_RECORD;
+        return openOrders.findNextRemoval(GlobalRecord.TIME_MS.get(global)) != NO_RECORD;
     }
 
     /** Removes one slice of expired and voided orders. */
     void removeDueOrders(int inputBytes) {
         int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
         long order;
-        for (int i = 0; i < maxCount && (order = openOrders.findNextRemoval(state.getNowMs())) != NO_RECORD; i++) {
+        for (int i = 0;
+                i < maxCount && (order = openOrders.findNextRemoval(GlobalRecord.TIME_MS.get(global))) != NO_RECORD;
+                i++) {
             prefetcher.prefetchNext();
             removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
         }

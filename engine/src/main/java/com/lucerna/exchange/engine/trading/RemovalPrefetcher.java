@@ -2,7 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
@@ -15,7 +15,7 @@ final class RemovalPrefetcher {
 
     private final ExchangeState state;
     private final Table orders;
-    private final PrefetchQueue queue = new PrefetchQueue();
+
     private final long[] sideBlocks = new long[MAX_SIDE_COUNT];
     private final long[] cursors = new long[MAX_SIDE_COUNT];
     private final long[] group = new long[GROUP_SIZE];
@@ -36,24 +36,22 @@ final class RemovalPrefetcher {
     private int prefetchGroup() {
         int sideCount = state.openOrders.listVoidedSides(sideBlocks);
         for (int i = 0; i < sideCount; i++) {
-            cursors[i] = PositionRecord.ORDERS.findFirst(orders, sideBlocks[i]);
-            queue.addRecord(cursors[i]);
+            cursors[i] = PositionRecord.ORDERS.findFirst(orders.getAddress(), sideBlocks[i]);
+            Prefetcher.touchRecord(cursors[i]);
         }
-        queue.touchLines();
         int orderCount = 0;
         for (int i = 0; i < sideCount; i++) {
             for (long order = cursors[i];
                     order != NO_RECORD && orderCount < GROUP_SIZE;
-                    order = PositionRecord.ORDERS.findNext(orders, order)) {
+                    order = PositionRecord.ORDERS.findNext(orders.getAddress(), order)) {
                 group[orderCount++] = order;
             }
         }
         for (int i = 0; i < orderCount; i++) {
-            state.markets.queueBookRemoval(queue, group[i]);
-            OrderRecord.queueBothLines(queue, group[i]);
-            queue.addAddress(state.knownOrders.orderById.getBucket(OrderRecord.ORDER_ID.get(group[i])));
+            state.markets.prefetchBookRemoval(group[i]);
+            OrderRecord.prefetchBothLines(group[i]);
+            state.knownOrders.orderById.prefetchBucket(OrderRecord.ORDER_ID.get(group[i]));
         }
-        queue.touchLines();
         return orderCount;
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestSequencer {
     private static final long MAX_FIRST_SEQUENCE = 1L << 62;
 
-    private final ExchangeState state;
+    private final long global;
     private final Sessions sessions;
     private final StoredResults results;
     private final InputBuffer input;
@@ -37,7 +37,7 @@ final class RequestSequencer {
             CommandDispatcher dispatcher,
             EventWriter events,
             CommandResult result) {
-        this.state = state;
+        global = state.global;
         this.connections = connections;
         this.dispatcher = dispatcher;
         this.events = events;
@@ -67,8 +67,8 @@ final class RequestSequencer {
         long confirmedSequence = getConfirmedSequence(frame, session);
         results.discardResults(session, results.countResultsUpTo(session, confirmedSequence));
         SessionRecord.CONFIRMED_SEQUENCE.set(session, confirmedSequence);
-        boolean isExpired =
-                WireFields.EXPIRES_AT_MS.get(frame) != 0 && state.getNowMs() > WireFields.EXPIRES_AT_MS.get(frame);
+        boolean isExpired = WireFields.EXPIRES_AT_MS.get(frame) != 0
+                && GlobalRecord.TIME_MS.get(global) > WireFields.EXPIRES_AT_MS.get(frame);
         long command = frame + WireFields.FIRST_COMMAND_OFFSET;
         for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
             long sequence = firstSequence + i;
@@ -77,7 +77,7 @@ final class RequestSequencer {
                 continue;
             }
             SessionRecord.LAST_SEQUENCE.set(session, sequence);
-            long record = results.appendResult(session, sequence, GlobalRecord.POSITION.get(state.global));
+            long record = results.appendResult(session, sequence, GlobalRecord.POSITION.get(global));
             result.beginCommand(record);
             result.endCommand(isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, command));
             events.emitResult(shardId, WireFields.SESSION_ID.get(frame), connectionId, record);

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.memory.PrefetchQueue;
+import com.lucerna.exchange.engine.memory.IndexArray;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -21,7 +21,7 @@ final class ScanPrefetcher {
     private final Markets markets;
     private final MakerPrefetcher makers;
     private final MarginCalculator margin;
-    private final PrefetchQueue queue = new PrefetchQueue();
+
     private final long[] directorySlots = new long[GROUP_POSITION_COUNT + EngineLimits.MAX_MARKET_ID];
     private int firstAccountId;
     private int endAccountId;
@@ -29,7 +29,7 @@ final class ScanPrefetcher {
     ScanPrefetcher(ExchangeState state, MarginCalculator margin) {
         accounts = state.accounts;
         markets = state.markets;
-        makers = new MakerPrefetcher(state, queue);
+        makers = new MakerPrefetcher(state);
         this.margin = margin;
     }
 
@@ -54,14 +54,12 @@ final class ScanPrefetcher {
             for (int marketId = 0;
                     (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
                 directorySlots[slotCount] = accounts.getDirectorySlot(endAccountId, marketId);
-                queue.addAddress(directorySlots[slotCount++]);
+                IndexArray.touchSlot(directorySlots[slotCount++]);
             }
         }
-        queue.touchLines();
         for (int i = 0; i < slotCount; i++) {
-            PositionRecord.queueBothLines(queue, accounts.positions.getRecord(UnsafeApi.getInt(directorySlots[i])));
+            PositionRecord.prefetchBothLines(accounts.getPositionAt(UnsafeApi.getInt(directorySlots[i])));
         }
-        queue.touchLines();
         if (!isRanking) {
             prefetchMakers(slotCount);
         }
@@ -72,7 +70,7 @@ final class ScanPrefetcher {
         int accountId = 0;
         boolean isBankrupt = false;
         for (int i = 0; i < slotCount; i++) {
-            long position = accounts.positions.getRecord(UnsafeApi.getInt(directorySlots[i]));
+            long position = accounts.getPositionAt(UnsafeApi.getInt(directorySlots[i]));
             if (PositionRecord.ACCOUNT_ID.get(position) != accountId) {
                 accountId = PositionRecord.ACCOUNT_ID.get(position);
                 isBankrupt = !margin.meetsMaintenanceMargin(accounts.getAccount(accountId)) && margin.equity < 0;

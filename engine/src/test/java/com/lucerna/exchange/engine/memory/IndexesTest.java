@@ -32,6 +32,16 @@ class IndexesTest {
     }
 
     @Test
+    void indexArrayLeavesTheLastWordOfEachLineUnused() {
+        for (int i = 0; i < 10_000; i++) {
+            int slotIndex = i < 100 ? i : i < 200 ? Integer.MAX_VALUE - (i - 100) : random.nextInt(Integer.MAX_VALUE);
+            assertThat(IndexArray.getSlot(0, slotIndex))
+                    .isEqualTo(slotIndex / 15 * 64L + slotIndex % 15 * 4L)
+                    .isLessThan(IndexArray.computeBytes(slotIndex + 1L));
+        }
+    }
+
+    @Test
     void reusesFreedRecordsZeroed() {
         Table table = new Table(store, ROW, 2);
         long first = table.allocateRecord();
@@ -81,7 +91,11 @@ class IndexesTest {
         Layout layout = new Layout("element", 32);
         Field.Int64 key = layout.addInt64("key");
         RecordList list = new RecordList(
-                layout.addInt32("head"), layout.addInt32("tail"), layout.addInt32("previous"), layout.addInt32("next"));
+                layout.createType(),
+                layout.addInt32("head"),
+                layout.addInt32("tail"),
+                layout.addInt32("previous"),
+                layout.addInt32("next"));
         Table table = new Table(store, layout, 1 << 17);
         ListSeekIndex index = new ListSeekIndex(store, table, list, key, key, 1 << 17);
         long[] owners = {table.allocateRecord(), table.allocateRecord(), table.allocateRecord()};
@@ -91,12 +105,12 @@ class IndexesTest {
             TreeMap<Long, Long> expected = expectedLists.get(listId);
             long record = table.allocateRecord();
             key.set(record, nextKey);
-            list.appendRecord(table, owners[listId], record);
+            list.appendRecord(table.getAddress(), owners[listId], record);
             index.addRecord(listId, record);
             expected.put(nextKey, record);
             if (random.nextBoolean()) {
                 long removed = Objects.requireNonNull(expected.remove(expected.ceilingKey(random.nextLong(nextKey))));
-                list.removeRecord(table, owners[listId], removed);
+                list.removeRecord(table.getAddress(), owners[listId], removed);
                 index.removeRecord(listId, removed);
                 table.freeRecord(removed);
             }
