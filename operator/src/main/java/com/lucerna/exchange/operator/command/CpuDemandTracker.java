@@ -14,9 +14,11 @@ final class CpuDemandTracker {
     private static final long MAX_START_NS = TimeUnit.SECONDS.toNanos(60);
 
     /** For the compiler, which has new paths to compile once the cluster serves clients. */
-    private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final long HANDOFF_LEAD_MS = 3000;
+    /** Other processes follow a demand within a second. */
+private static final long HANDOFF_LEAD_MS = 1500;
+
     private static final long MAX_STANDBY_LAG_MS = 1000;
 
     private final NanoClock clock;

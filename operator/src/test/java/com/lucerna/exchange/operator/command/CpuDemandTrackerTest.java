@@ -19,7 +19,7 @@ class CpuDemandTrackerTest {
         assertThat(tracker.updateDemand(Stage.STANDING_BY)).isEqualTo(CpuDemand.BACKGROUND);
         clock.advance(SECONDS.toNanos(600));
         assertThat(tracker.updateDemand(Stage.TAKING_OVER)).isEqualTo(CpuDemand.THROUGHPUT);
-        clock.advance(SECONDS.toNanos(4));
+        clock.advance(SECONDS.toNanos(2));
         assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.THROUGHPUT);
         clock.advance(SECONDS.toNanos(1));
         assertThat(tracker.updateDemand(Stage.SERVING)).isEqualTo(CpuDemand.LATENCY);
