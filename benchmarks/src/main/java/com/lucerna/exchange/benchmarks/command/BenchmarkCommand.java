@@ -3,6 +3,7 @@ package com.lucerna.exchange.benchmarks.command;
 import com.lucerna.exchange.benchmarks.engine.CheckpointBenchmark;
 import com.lucerna.exchange.benchmarks.engine.DeterminismRun;
 import com.lucerna.exchange.benchmarks.engine.EngineBenchmark;
+import com.lucerna.exchange.benchmarks.engine.RiskFeatureBenchmark;
 import com.lucerna.exchange.benchmarks.engine.StressBenchmark;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
@@ -90,6 +91,16 @@ public final class BenchmarkCommand implements Subcommand {
             @Option(names = "--cancelled-orders", defaultValue = "1000000") long cancelCount) {
         checkPositive("--resting-orders", restingOrderCount);
         StressBenchmark.measureStress(seed, restingOrderCount, breachCount, cancelCount, out);
+    }
+
+    @Command(
+            name = "risk-features",
+            description = "Compares the reference mix with and without risk scans, funding, stops and timers.")
+    void measureRiskFeatures(
+            @Option(names = "--resting-orders", defaultValue = "16000000") long restingOrderCount,
+            @Option(names = "--repeats", defaultValue = "3") int repeatCount) {
+        checkPositive("--resting-orders", restingOrderCount);
+        RiskFeatureBenchmark.measureCost(seed, restingOrderCount, repeatCount, out);
     }
 
     @Command(name = "determinism", description = "Compares one fill-heavy history in differently configured JVMs.")

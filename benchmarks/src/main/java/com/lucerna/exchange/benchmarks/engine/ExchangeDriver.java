@@ -23,6 +23,7 @@ import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
@@ -30,9 +31,12 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
+import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
@@ -236,6 +240,29 @@ final class ExchangeDriver implements AutoCloseable {
                 .postOnly(order.isPostOnly)
                 .reduceOnly(order.isReduceOnly);
         commands.end(placeOrder.clientOrderId(order.clientOrderId));
+    }
+
+    /** Places an order that waits until the mark has moved against it, as far as its price. */
+    void placeStopOrder(int accountId, OrderTicket order) {
+        commands.end(beginCommand(accountId, new PlaceConditionalOrderEncoder())
+                .marketId(order.marketId)
+                .side(order.isBuy ? Side.BUY : Side.SELL)
+                .timeInForce(order.timeInForce)
+                .priceTicks(order.priceTicks)
+                .quantityLots(order.lots)
+                .triggerKind(order.isBuy ? TriggerKind.MARK_AT_OR_ABOVE : TriggerKind.MARK_AT_OR_BELOW)
+                .triggerPriceTicks(order.priceTicks)
+                .clientOrderId(""));
+    }
+
+    void setDeadManSwitch(int accountId, int timeoutMs) {
+        commands.end(beginCommand(accountId, new SetDeadManSwitchEncoder()).timeoutMs(timeoutMs));
+    }
+
+    /** Applies a funding rate in all markets. */
+    void settleFunding(int ratePpb) {
+        adminCommands.end(adminCommands.begin(new SettleFundingEncoder()).ratePpb(ratePpb));
+        flushAdminCommands();
     }
 
     void cancelOrder(int accountId, long orderId) {

@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 final class ReferenceWorkload extends Workload {
     static final int MAKER_COUNT = 300;
 
-    private static final int TRADER_COUNT = 40_000;
+    static final int TRADER_COUNT = 40_000;
     private static final int LEVERAGED_COUNT = 55_000;
     private static final int FIRST_TRADER_ID = FIRST_ACCOUNT_ID + MAKER_COUNT;
     private static final int RECENT_WINDOW_SIZE = 32;
@@ -233,7 +233,7 @@ final class ReferenceWorkload extends Workload {
         return row;
     }
 
-    private long getFairPrice(int marketId) {
+    long getFairPrice(int marketId) {
         return getStartPrice(marketId) * (10_000 + indexShiftBps) / 10_000;
     }
 
