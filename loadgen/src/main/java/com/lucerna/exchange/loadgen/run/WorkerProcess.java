@@ -114,6 +114,9 @@ final class WorkerProcess implements AutoCloseable {
                 "-XX:ConcGCThreads=2",
                 "-XX:-ZProactive",
                 "-XX:-UsePerfData",
+                // Compiles cold branches too, so that a crash or a fault does not deoptimize the load threads.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Xmx" + 4 * heapMib + "m"));
         if (topology.isCpuPlacementEnabled()) {
