@@ -51,12 +51,7 @@ final class PhaseFigures {
         figures.put("ack_p99_ms", getPercentileMs(Timing.ACKNOWLEDGMENT, 99));
         figures.put("ack_p999_ms", getPercentileMs(Timing.ACKNOWLEDGMENT, 99.9));
         figures.put("ack_max_ms", getPercentileMs(Timing.ACKNOWLEDGMENT, 100));
-        figures.put(
-                "worst_second_p99_ms",
-                listSecondIndexes()
-                        .mapToDouble(index -> Histograms.getPercentileMs(results.seconds.get(index).latency, 99))
-                        .max()
-                        .orElse(0));
+        figures.put("worst_second_p99_ms", computeWorstSecondP99Ms());
         figures.put("checkpoint_p99_ms", computeCheckpointP99Ms(true));
         figures.put("outside_checkpoint_p99_ms", computeCheckpointP99Ms(false));
         figures.put("risk_reducing_p99_ms", getPercentileMs(Timing.RISK_REDUCING, 99));
@@ -117,6 +112,7 @@ final class PhaseFigures {
         return switch (key) {
             case "p99_ms" -> getPercentileMs(Timing.ACKNOWLEDGMENT, 99);
             case "p999_ms" -> getPercentileMs(Timing.ACKNOWLEDGMENT, 99.9);
+            case "worst_second_p99_ms" -> computeWorstSecondP99Ms();
             case "gap_ms" -> computeLongestGapMs();
             case "refused" -> getShare(Count.REFUSED, Count.OFFERED);
             case "risk_reducing_p99_ms" -> getPercentileMs(Timing.RISK_REDUCING, 99);
@@ -125,6 +121,13 @@ final class PhaseFigures {
             case "resume_s" -> computeResumeSeconds();
             default -> throw new IllegalArgumentException("key=" + key + " is not a bound of a phase");
         };
+    }
+
+    private double computeWorstSecondP99Ms() {
+        return listSecondIndexes()
+                .mapToDouble(index -> Histograms.getPercentileMs(results.seconds.get(index).latency, 99))
+                .max()
+                .orElse(0);
     }
 
     double getShare(Count part, Count whole) {

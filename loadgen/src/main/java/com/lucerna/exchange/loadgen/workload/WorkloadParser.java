@@ -39,6 +39,7 @@ final class WorkloadParser {
     private static final List<String> PHASE_BOUNDS = List.of(
             "p99_ms",
             "p999_ms",
+            "worst_second_p99_ms",
             "gap_ms",
             "refused",
             "risk_reducing_p99_ms",

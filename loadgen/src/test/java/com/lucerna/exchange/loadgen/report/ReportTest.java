@@ -40,7 +40,10 @@ final class ReportTest {
     @Test
     void mergesWorkersAndFindsOutageThatSpansPhases() {
         WorkloadSource source = Workloads.loadSmoke(
-                1, "phase.calm.pass={gap_ms=50}", "phase.crash.pass={p99_ms=10, resume_s=1}", "coverage={}");
+                1,
+                "phase.calm.pass={gap_ms=50}",
+                "phase.crash.pass={p99_ms=10, worst_second_p99_ms=350, resume_s=1}",
+                "coverage={}");
         for (int workerIndex = 0; workerIndex < 2; workerIndex++) {
             RunContext context = createContext(source, 2);
             var recorder = new LoadRecorder(context.getWorkload());
@@ -72,7 +75,7 @@ final class ReportTest {
         assertThat(report.get("missed_bounds")
                         .valueStream()
                         .map(bound -> bound.asString().split("=", -1)[0]))
-                .containsExactly("calm.gap_ms", "crash.p99_ms");
+                .containsExactly("calm.gap_ms", "crash.p99_ms", "crash.worst_second_p99_ms");
         assertThat(report.get("violations")).isEmpty();
     }
 
