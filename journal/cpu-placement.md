@@ -94,3 +94,35 @@ What went wrong on the way:
   placement for the length of an upgrade; on separate hosts the old cluster keeps it.
 - **`availableProcessors()` follows the calling thread's affinity,** so a run that started beside another sized itself for
   five CPUs. The count is now read once, before any mask changes.
+
+## More busy threads than CPUs
+
+With the web load, the bench's default topology has 29 busy threads for the 26 CPUs that may be claimed. Per-thread
+scheduler statistics showed how that became a binary p99 of 15 to 180 ms:
+
+1. Cold web code made the compilers of four gateways use over 3 CPUs, and wait for 17 more, on the unclaimed CPUs.
+2. Those were saturated, so the load threads gave their CPUs back, as designed.
+3. Web threads had a server's rank and claim first, so any of those CPUs could go to them, and nothing took it back.
+4. CPUs were given back only below 0.2 CPUs of idle time. A pool at 90% is enough for snapshots, but not for a thread
+   that a client waits for. The kernel also splits a session's share among its runnable threads, pollers included.
+
+A process now publishes the highest priority among its busy threads without a CPU. Lower priorities give way, and while
+there is any such thread the unclaimed CPUs keep √count / 2 of idle time. In the limit nothing polls. A disk writer with an
+exclusive CPU gives it back too; in the runs below it did not yet, and three of them held three CPUs for 0.45 of work.
+
+One run each on 14 CPUs with 19 busy threads: 2 gateways and 2 workers of 2 threads, 50,000 messages/s and 3,000 web calls/s.
+Without placement that takes 10 CPUs. The binary p99, in ms:
+
+| Placement | Steal (CPUs) | Ramp to the full rate; first 5 s at it | Warm, with web load | Warm, without |
+| --- | --- | --- | --- | --- |
+| Before | 0.0 | 178; 631 | 17 | 7.5 |
+| With priorities and the idle reserve | 0.0 | 37; 42 | 15 | 13 |
+| The same with 3 compiler threads instead of 15 | 0.5 | 72; 51 | 25 | 21 |
+| Off (cut short; single seconds) | 0.2 | 12 to 53; 24 to 139 | 13 to 41 | 7 to 102 |
+
+So the worst case is now that of no placement. The price is the last column: a nearly full pool did better while it was
+warm and lightly loaded. Fewer compiler threads showed no gain, in a run with more steal, and were not adopted. Lowering
+their priority was not tried, because a safepoint waits for a preempted compiler.
+
+Two other designs were not built. Web threads that share one polling CPU would depend on `sched_yield` across sessions.
+Running the web API on a shard's thread would put about 100 µs a call on the order path.

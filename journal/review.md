@@ -72,7 +72,7 @@ were found by reading.
 | --- | --- | --- | --- |
 | A listener's exception left `EventChannel` in the middle of a batch, and the session thread carried on | The frames of other web sessions were lost, and after 15 such exceptions the web API stopped | The exception closes only its own link | `InProcessNetworkTest` |
 | A closed connection left its request in the registry's queue | The queue had no bound | The request is removed | `RegistryServerTest` |
-| CPU placement needs `gettid`, which glibc has only from 2.30 | On an older system every server with 8 CPUs stopped at its start | Placement is off there | None |
+| CPU placement needs `gettid`, which glibc has only from 2.30 | On an older system every server with 8 CPUs stopped at its start | The id is read from `/proc/thread-self` | `CpuPlacementTest` |
 | Only the leader knew that it had postponed `SEAL` | After a failover the handoff and the checkpoint came an epoch late | The next leader ends the epoch | The simulator's `UpgradeTest` |
 
 It found nothing in these:

@@ -25,6 +25,7 @@ final class CpuGrant {
     /** The total wait at the end of the last interval, if the thread had its present CPU by then. */
     private long lastWaitNs = UNKNOWN;
 
+    private boolean isClaimExclusive;
     private boolean isContended;
     /** Whether the thread is busy, and was refused a CPU or had to give it back. */
     private boolean isWaiting;
@@ -62,15 +63,13 @@ final class CpuGrant {
     }
 
     /**
-     * Gives a polling thread's CPU back once the unclaimed ones have been saturated for long, or a thread of a higher
+     * Gives an exclusive CPU back once the unclaimed ones have been saturated for long, or a thread of a higher
      * priority has waited for long. The limit differs between threads, so that only as many are released as it takes.
      */
     void releaseIfOthersStarve(int saturatedIntervalCount, boolean isOutranked) throws IOException {
         outrankedIntervalCount = isOutranked ? outrankedIntervalCount + 1 : 0;
         int limit = request.priority.releaseIntervalCount + threadId % request.priority.releaseIntervalCount;
-        if (claim != null
-                && request.directory == null
-                && Math.max(saturatedIntervalCount, outrankedIntervalCount) > limit) {
+        if (claim != null && isClaimExclusive && Math.max(saturatedIntervalCount, outrankedIntervalCount) > limit) {
             releaseCpu();
             isWaiting = true;
             if (saturatedIntervalCount > limit) {
@@ -126,6 +125,7 @@ final class CpuGrant {
             claim.release();
         }
         claim = newClaim;
+        isClaimExclusive = isExclusive;
         lastWaitNs = UNKNOWN;
         isContended = false;
         request.setGranted(true);

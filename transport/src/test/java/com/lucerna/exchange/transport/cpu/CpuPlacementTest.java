@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,6 +105,16 @@ class CpuPlacementTest {
         idlePercent = 100;
         runIntervals(placement, request, 1_000, 42);
         assertThat(request.isPollingAllowed()).isTrue();
+    }
+
+    @Test
+    void givesBackTheCpuOfAWriterWhoseDiskInterruptsNoSingleCpu() throws Exception {
+        CpuPlacement placement = createPlacement();
+        CpuRequest request = CpuRequest.forDiskWriter(Path.of("/proc"));
+        placement.addRequest(request);
+        assertThat(runIntervals(placement, request, 1_000, 2).cardinality()).isEqualTo(CPU_COUNT - 1);
+        idlePercent = 0;
+        assertThat(runIntervals(placement, request, 1_000, 34).cardinality()).isEqualTo(CPU_COUNT);
     }
 
     @Test
