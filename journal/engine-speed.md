@@ -254,3 +254,47 @@ price levels while linking, in order of id; that made one thread miss on every l
 opened by the threads that build the books, under one lock. On memory that the host must fault in first, a restore took 20 s or
 more with either version. On a loaded machine, alternating in one process, the old restore took 5.0, 3.8 and 3.2 s and the
 final one 3.9, 4.0 and 3.6 s, so **no gain is shown**; it was not measured with idle cores for the helping threads.
+
+## Fourth round: the compiled code
+
+Each build ran in a process of its own. The processes took turns on the same CPU, 50,000 commands at a time, and their
+outputs were compared. The host was overloaded, and the same build took 430 to 1,400 ns a command, so each figure is the median
+ratio of thread CPU times. The flags are those of an operator (ZGC, no uncommon traps) unless a row says otherwise.
+
+I read C2's code for the order path, with samples on each instruction. The way from an amend's message to its entry checks was
+about 190 instructions, of which 85 followed references: `state.accounts.positions.baseAddress` is three loads, three ZGC
+barriers and three null checks, and is repeated after every call that may have changed memory. Queueing one line for
+prefetching took about 20 instructions. The earlier rounds had looked only at memory.
+
+| Change | exchange-core mix | A cluster's log, 16 million orders | Kept |
+| --- | --- | --- | --- |
+| Only flags: uncommon traps on | 0.99 | | |
+| Only flags: G1 and uncommon traps | 0.89, 0.91 | | |
+| Table addresses in primitive fields, constant record sizes, a copy threshold in each table, one int table for message formats, a native output buffer, and prefetching stores without a queue (measured together) | 0.82, 0.84 | 0.89, 0.83 | Yes |
+| Also id buckets and position directories in lines of 15 slots, so that stores prefetch them | 0.82, in the run of the 0.84 | 0.82, in the run of the 0.83 | Yes |
+| Against the third row: load each command's lines from L2 again, one or two commands ahead | 1.02, 1.04 | | No |
+| Against the third row: a window of 48 commands | 1.01 | | No |
+| Against the third row: `dontinline` for 12 methods, because placing an order still exceeds the inlining budget | 0.97 | | No; a library cannot ask for it |
+
+A C loop on the same machine, in ns for each random line:
+
+| Range | Store | Load | `prefetchw` | Stores to both lines of a record |
+| --- | --- | --- | --- | --- |
+| 64 MiB | 6.6 | 19 | 5.0 | 12.5 |
+| 256 MiB | 7.6 | 19 | 6.0 | 13.8 |
+| 2 GiB | 17 | 25 | 7.6 | 16 |
+
+In the profile of the third row on the exchange-core mix, the prefetch stages are about 30%, the first use of a prefetched
+line, which is in L2 but not in L1 or its TLB, about 20%, and the rest is flat: no instruction has more than 0.2%.
+
+Wrong guesses:
+
+- I expected the lookahead from L2 to remove most of that 20%. It cost as much as it saved.
+- I blamed `-XX:PerMethodTrapLimit=0` for the operator being slower than the benchmark. It is the collector's barriers.
+- Counting instructions by single-stepping with `ptrace` took 250 µs a step in this virtual machine, and was abandoned.
+
+The liquidation cascade in the log of `workloads/crash.toml` took 0.90 of its time, in one run of five turns. That includes
+prefetching the two makers behind the one that trades, which was not measured alone.
+
+Not built: all state at fixed offsets from one address, with static methods. It would remove the remaining references, about 20
+a command, and I estimate 10% for it. Queues as arrays with tombstones would save one or two of a command's 11 lines.
