@@ -55,3 +55,17 @@ to the same digest. The threads were not measured by themselves.
 The wiped-follower run was repeated once, at a load average above 300. The follower voted again 8.2 s after its restart,
 once it had the log. The run was cut off about 13 s after that restart with 302 of 430 MB downloaded and loaded, so the
 time until it is under 1 s behind is still not measured. One thread receives, hashes, writes and decodes the chunks.
+
+## Millions of withdrawing accounts
+The leaves of a checkpoint were a JSON array, about 50 bytes each, and the Merkle tree held an object for every node. A
+million leaves filled the request body, and four million would have filled the registry's heap.
+
+Uploading only the changed leaves, or in pages, needs state and recovery rules on both sides. Account ids end at 2^22, so
+all leaves are 48 MiB when packed, and one request suffices. They are now one array, base64 in JSON, and the tree stores
+only its levels from 64 leaves upward. `RegistryServerTest` registers and pays such a checkpoint.
+
+## No heap leak in the registry
+The two-hour soak saw the heap grow from 17 to 48 MiB without a full collection. I ran as many transfers in 4 minutes:
+`bench reference.toml --scale 0.01` with 2 s epochs and 150 deposits and withdrawals a second, plus 12,456 short TLS
+connections. The live heap after a full collection was 13.5, 13.7, 13.3, 13.5 and 13.5 MB at intervals of a minute, over
+130 checkpoints and 35,099 payments. Resident memory rose from 479 to 496 MiB, which was not traced.

@@ -17,7 +17,7 @@ final class CpuDemandTracker {
     private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Other processes follow a demand within a second. */
-private static final long HANDOFF_LEAD_MS = 1500;
+    private static final long HANDOFF_LEAD_MS = 1500;
 
     private static final long MAX_STANDBY_LAG_MS = 1000;
 
