@@ -228,9 +228,9 @@ public final class OrderPort extends FrameListener {
                 InputsDecoder inputs = frame.decode(inputsDecoder);
                 int length = frame.getDataLength(Integer.BYTES);
                 int offset = frame.getDataOffset(Integer.BYTES);
-                validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
+                boolean mayStartWork = validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
                 if (inputs.generation() == spec.getGeneration()) {
-                    sequencer.offerInputs(inputs.term(), frame.getBuffer(), offset, length);
+                    sequencer.offerInputs(inputs.term(), frame.getBuffer(), offset, length, mayStartWork);
                 }
             }
             case LinkQueryDecoder.TEMPLATE_ID -> {

@@ -43,6 +43,7 @@ public final class Sequencer {
     private final LogSpace logSpace;
     private final InputQueue inputs;
     private final ReadQueue reads;
+    private final SliceCounter slices = new SliceCounter();
     private final MessageListWriter ownInputs = new MessageListWriter();
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
     private boolean isAccepting;
@@ -96,9 +97,12 @@ public final class Sequencer {
     }
 
     /** Queues a checked message list that a gateway addressed to the leader of {@code term}, or drops it. */
-    void offerInputs(long term, DirectBuffer buffer, int offset, int length) {
+    void offerInputs(long term, DirectBuffer buffer, int offset, int length, boolean mayStartWork) {
         if (isAccepting && term == acceptingTerm) {
             inputs.addInputs(buffer, offset, length);
+            if (mayStartWork) {
+                slices.onStartInputQueued(inputs.getAddedBytes());
+            }
         }
     }
 
@@ -132,6 +136,7 @@ public final class Sequencer {
                 && appender.getOutstandingBytes() < settings.maxUnverifiedBytes()
                 && inputs.appendBatch(appender, timeMs)) {
             reads.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes());
+            slices.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes(), replica.getHashedIndex());
             entryCount++;
         }
         return entryCount;
@@ -146,8 +151,10 @@ public final class Sequencer {
 
     private boolean isBatchDue(ClusterState state, long timeMs) {
         EngineOutlook outlook = replica.getOutlook();
-        if (appender.getOutstandingCount()
-                >= (outlook.hasPendingWork() ? MAX_OUTSTANDING_SLICES : MAX_OUTSTANDING_PARTIAL_BATCHES)) {
+        int outstandingCount = appender.getOutstandingCount();
+        if (outstandingCount >= MAX_OUTSTANDING_PARTIAL_BATCHES
+                || slices.countSlices(outstandingCount, replica.getHashedIndex(), outlook.hasPendingWork())
+                        >= MAX_OUTSTANDING_SLICES) {
             return inputs.hasFullBatch();
         }
         if (inputs.getQueuedBytes() > 0 || reads.needsEntry()) {
@@ -156,7 +163,7 @@ public final class Sequencer {
         long intervalMs =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? ANNOUNCED_BATCH_INTERVAL_MS : IDLE_BATCH_INTERVAL_MS;
         boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
-                && (state.getTimeMs() < outlook.getNextDeadlineMs() || appender.getOutstandingCount() == 0);
+                && (state.getTimeMs() < outlook.getNextDeadlineMs() || outstandingCount == 0);
         return outlook.hasPendingWork() || isTimerDue || timeMs - state.getTimeMs() >= intervalMs;
     }
 
