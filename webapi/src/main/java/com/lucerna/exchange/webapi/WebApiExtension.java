@@ -63,7 +63,7 @@ public final class WebApiExtension implements GatewayExtension {
                 optionsFactory.apply(ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
         EventLoopGroup connectionLoops =
-                addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forAuxiliary));
+                addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forAuxiliaryServer));
         var publicData = new SessionExecutor<>(
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,

@@ -42,8 +42,8 @@ public final class WebLoad implements AutoCloseable {
     private static final double MAX_SEND_LAG_SECONDS = 30;
     private static final int MAX_CALLS_PER_TASK = 256;
 
-    /** Few busy threads need fewer CPUs and less compilation than one in every worker. */
-    private static final double CALLS_PER_THREAD_SECOND = 10_000;
+    /** A thread saturates at about twice this. Fewer threads need fewer CPUs and less compilation. */
+    private static final double CALLS_PER_THREAD_SECOND = 5_000;
 
     private final RunContext context;
     private final EventLoopGroup eventLoop;
@@ -57,7 +57,7 @@ public final class WebLoad implements AutoCloseable {
     public WebLoad(RunContext context, int workerIndex, boolean isCpuPlacementEnabled) {
         this.context = context;
         eventLoop = isCpuPlacementEnabled
-                ? EventLoops.createPollingLoops("web-load", 1, CpuRequest::forAuxiliary)
+                ? EventLoops.createPollingLoops("web-load", 1, CpuRequest::forAuxiliaryLoad)
                 : EventLoops.createLoops("web-load", 1);
         RunPlan plan = context.plan();
         history = new HistoryChecker(plan.getMarkets().size(), context.getViolations());

@@ -12,33 +12,34 @@ final class CpuChooser {
 
     private static final int MIN_UNCLAIMED_FRACTION_DENOMINATOR = 5;
 
-    private static final double SATURATED_IDLE_CPU_COUNT = 0.2;
+    /** The idle time, in CPUs, that the unclaimed ones need for background work. */
+    private static final double MIN_IDLE_CPU_COUNT = 0.2;
+    /** What they need while a busy thread runs there, so that it usually finds a free one when it wakes. */
+    private static final double MIN_IDLE_CPU_COUNT_WITH_BUSY_THREAD = 1;
+    /** What a claim must leave. The margin keeps it from being given back at once. */
+    private static final double MIN_IDLE_CPU_COUNT_AFTER_CLAIM = 1.2;
 
     private CpuChooser() {}
 
-    /** Returns whether the unclaimed CPUs have too little idle time. They need more while a busy thread runs there. */
     static boolean isSaturated(BitSet unclaimedCpus, boolean hasBusyThread, IntToDoubleFunction idleShareByCpu) {
         return unclaimedCpus.stream().mapToDouble(idleShareByCpu).sum()
-                < (hasBusyThread ? computeIdleReserve(unclaimedCpus) : SATURATED_IDLE_CPU_COUNT);
-    }
-
-    /**
-     * Returns the idle time, in CPUs, that the unclaimed ones keep. In a queue with many servers, the probability of a
-     * wait depends on the idle servers divided by the square root of their total.
-     */
-    private static double computeIdleReserve(BitSet unclaimedCpus) {
-        return Math.sqrt(unclaimedCpus.cardinality()) / 2;
+                < (hasBusyThread ? MIN_IDLE_CPU_COUNT_WITH_BUSY_THREAD : MIN_IDLE_CPU_COUNT);
     }
 
     static int getMinUnclaimedCount(int allowedCount) {
         return Math.max(MIN_UNCLAIMED_COUNT, allowedCount / MIN_UNCLAIMED_FRACTION_DENOMINATOR);
     }
 
-    /** Returns the CPUs that may be claimed, the most idle first. A thread that polls takes all of its CPU. */
+    /**
+     * Returns the CPUs that may be claimed, the most idle first.
+     *
+     * @param runnableShare the share of a CPU that the thread needs now; polling takes the rest from the idle time
+     */
     static List<Integer> listCandidates(
-            BitSet unclaimedCpus, int minUnclaimedCount, IntToDoubleFunction idleShareByCpu) {
-        if (unclaimedCpus.cardinality() <= minUnclaimedCount
-                || unclaimedCpus.stream().mapToDouble(idleShareByCpu).sum() < computeIdleReserve(unclaimedCpus) + 1) {
+            BitSet unclaimedCpus, int minUnclaimedCount, double runnableShare, IntToDoubleFunction idleShareByCpu) {
+        double idleCountAfterClaim =
+                unclaimedCpus.stream().mapToDouble(idleShareByCpu).sum() - (1 - runnableShare);
+        if (unclaimedCpus.cardinality() <= minUnclaimedCount || idleCountAfterClaim < MIN_IDLE_CPU_COUNT_AFTER_CLAIM) {
             return List.of();
         }
         return unclaimedCpus.stream()

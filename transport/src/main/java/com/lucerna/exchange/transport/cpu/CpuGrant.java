@@ -25,6 +25,8 @@ final class CpuGrant {
     /** The total wait at the end of the last interval, if the thread had its present CPU by then. */
     private long lastWaitNs = UNKNOWN;
 
+    private long lastRunnableNs;
+    private double runnableShare;
     private boolean isClaimExclusive;
     private boolean isContended;
     /** Whether the thread is busy, and was refused a CPU or had to give it back. */
@@ -46,7 +48,10 @@ final class CpuGrant {
     }
 
     /** Ends an interval. Releases the CPU if the thread is idle, or if a disk writer has moved there. */
-    void updateActivity(CpuClaim.Table claims, long waitNs) throws IOException {
+    void updateActivity(CpuClaim.Table claims, ThreadTimes times) throws IOException {
+        long waitNs = times.waitNs();
+        runnableShare = Math.min(1, (times.runNs() + waitNs - lastRunnableNs) / (CpuPlacement.INTERVAL_MS * 1e6));
+        lastRunnableNs = times.runNs() + waitNs;
         isContended |= claim != null && request.directory == null && waitNs - lastWaitNs > MAX_WAIT_NS;
         lastWaitNs = waitNs;
         long workCount = request.getWorkCount();
@@ -80,6 +85,11 @@ final class CpuGrant {
 
     CpuPriority getPriority() {
         return request.priority;
+    }
+
+    /** Returns the share of the last interval in which the thread ran or waited for a CPU. */
+    double getRunnableShare() {
+        return runnableShare;
     }
 
     boolean isWaiting() {

@@ -45,7 +45,7 @@ public final class CpuPlacement {
     private final BitSet allowedCpus;
     private final CpuWaitList waitList;
     private final Supplier<CpuTimes> timesReader;
-    private final WaitReader waitReader;
+    private final ThreadTimesReader threadTimesReader;
     private final Queue<CpuGrant> grants = new ConcurrentLinkedQueue<>();
     private Map<Integer, BitSet> masksByThreadId = Map.of();
     /** The sample of the previous interval, if a thread had or needed a CPU then. */
@@ -55,13 +55,13 @@ public final class CpuPlacement {
     private volatile Supplier<CpuDemand> demandSupplier = () -> CpuDemand.LATENCY;
     private @Nullable CpuClaim throughputClaim;
 
-    /** Reads the total time for which a thread of this process was runnable and not running. */
-    interface WaitReader {
-        long readWaitNs(int threadId) throws IOException;
+    interface ThreadTimesReader {
+        ThreadTimes readTimes(int threadId) throws IOException;
     }
 
-    CpuPlacement(String namespace, BitSet allowedCpus, Supplier<CpuTimes> timesReader, WaitReader waitReader) {
-        this.waitReader = waitReader;
+    CpuPlacement(
+            String namespace, BitSet allowedCpus, Supplier<CpuTimes> timesReader, ThreadTimesReader threadTimesReader) {
+        this.threadTimesReader = threadTimesReader;
         this.timesReader = timesReader;
         this.namespace = namespace;
         this.allowedCpus = allowedCpus;
@@ -87,8 +87,8 @@ public final class CpuPlacement {
                         // A container has a CPU quota, which polling would use up.
                         return Optional.empty();
                     }
-                    var placement =
-                            new CpuPlacement(MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, CpuTimes::readWaitNs);
+                    var placement = new CpuPlacement(
+                            MACHINE_NAMESPACE, allowedCpus, CpuTimes::readTimes, ThreadTimes::readTimes);
                     threads.newThread(placement::placeThreadsForever).start();
                     return Optional.of(placement);
                 },
@@ -146,7 +146,7 @@ public final class CpuPlacement {
         CpuClaim.Table claims = CpuClaim.readTable(namespace);
         for (CpuGrant grant : List.copyOf(grants)) {
             try {
-                grant.updateActivity(claims, waitReader.readWaitNs(grant.getThreadId()));
+                grant.updateActivity(claims, threadTimesReader.readTimes(grant.getThreadId()));
                 if (demand != CpuDemand.LATENCY || claims.claimedCpus().get(THROUGHPUT_MARKER)) {
                     grant.stopPolling();
                 }
@@ -194,7 +194,11 @@ public final class CpuPlacement {
                     claimCpu(
                             grant,
                             claims,
-                            CpuChooser.listCandidates(getUnclaimedCpus(claims), minUnclaimedCount, idleShareByCpu));
+                            CpuChooser.listCandidates(
+                                    getUnclaimedCpus(claims),
+                                    minUnclaimedCount,
+                                    grant.getRunnableShare(),
+                                    idleShareByCpu));
                     claims = CpuClaim.readTable(namespace);
                 }
                 grant.updateWaiting();

@@ -2,8 +2,10 @@ package com.lucerna.exchange.transport.cpu;
 
 /** The order in which polling threads get CPUs when there are too few, from the lowest priority to the highest. */
 enum CpuPriority {
-    /** Beside the order path, as the web API is. */
-    AUXILIARY(8, 2),
+    /** A server's thread beside the order path, as the web API's is. */
+    AUXILIARY_SERVER(8, 2),
+    /** A thread that generates load for several of those, and so is busier than each. */
+    AUXILIARY_LOAD(6, 3),
     /** A load generator's thread, which must not take a CPU that a server needs. */
     LOAD(4, 4),
     /** A server's thread on the order path. */

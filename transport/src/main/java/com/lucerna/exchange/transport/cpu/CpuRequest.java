@@ -34,8 +34,13 @@ public final class CpuRequest {
     }
 
     /** For a polling thread that gets only a CPU that no server or load thread needs. */
-    public static CpuRequest forAuxiliary() {
-        return new CpuRequest(null, CpuPriority.AUXILIARY);
+    public static CpuRequest forAuxiliaryLoad() {
+        return new CpuRequest(null, CpuPriority.AUXILIARY_LOAD);
+    }
+
+    /** For a polling thread that gets only a CPU that no other kind needs. */
+    public static CpuRequest forAuxiliaryServer() {
+        return new CpuRequest(null, CpuPriority.AUXILIARY_SERVER);
     }
 
     /** For a thread that waits for the disk of {@code directory}. It blocks, on a CPU that is kept from halting. */

@@ -28,12 +28,6 @@ record CpuTimes(Map<Integer, Ticks> ticksByCpu) {
         }
     }
 
-    /** Returns the total time for which a thread of this process has waited on a run queue. */
-    static long readWaitNs(int threadId) throws IOException {
-        return Long.parseLong(Files.readString(Path.of("/proc/self/task/" + threadId + "/schedstat"))
-                .split(" ", -1)[1]);
-    }
-
     /** Parses the lines of {@code /proc/stat}. */
     static CpuTimes parseTimes(List<String> lines) {
         Map<Integer, Ticks> ticksByCpu = new HashMap<>();

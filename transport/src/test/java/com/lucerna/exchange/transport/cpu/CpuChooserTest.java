@@ -10,23 +10,31 @@ class CpuChooserTest {
     @Test
     void prefersTheMostIdleCpu() {
         double[] idleShares = {0.9, 0.1, 1, 0, 0.9, 0.5};
-        assertThat(CpuChooser.listCandidates(createRange(6), 4, cpu -> idleShares[cpu]))
+        assertThat(CpuChooser.listCandidates(createRange(6), 4, 0, cpu -> idleShares[cpu]))
                 .containsExactly(2, 4, 0, 5, 1, 3);
     }
 
     @Test
     void leavesFourCpusOrAFifthUnclaimed() {
-        assertThat(CpuChooser.listCandidates(createRange(4), CpuChooser.getMinUnclaimedCount(8), _ -> 1))
+        assertThat(CpuChooser.listCandidates(createRange(4), CpuChooser.getMinUnclaimedCount(8), 0, _ -> 1))
                 .isEmpty();
-        assertThat(CpuChooser.listCandidates(createRange(12), CpuChooser.getMinUnclaimedCount(64), _ -> 1))
+        assertThat(CpuChooser.listCandidates(createRange(12), CpuChooser.getMinUnclaimedCount(64), 0, _ -> 1))
                 .isEmpty();
-        assertThat(CpuChooser.listCandidates(createRange(13), CpuChooser.getMinUnclaimedCount(64), _ -> 1))
+        assertThat(CpuChooser.listCandidates(createRange(13), CpuChooser.getMinUnclaimedCount(64), 0, _ -> 1))
                 .hasSize(13);
     }
 
     @Test
     void sparesNoCpuOfABusyMachine() {
-        assertThat(CpuChooser.listCandidates(createRange(32), 4, _ -> 0.04)).isEmpty();
+        assertThat(CpuChooser.listCandidates(createRange(32), 4, 0, _ -> 0.04)).isEmpty();
+    }
+
+    @Test
+    void needsLessIdleTimeForAThreadThatAlreadyUsesMostOfACpu() {
+        assertThat(CpuChooser.listCandidates(createRange(10), 4, 0.8, _ -> 0.15))
+                .hasSize(10);
+        assertThat(CpuChooser.listCandidates(createRange(10), 4, 0.2, _ -> 0.15))
+                .isEmpty();
     }
 
     @Test

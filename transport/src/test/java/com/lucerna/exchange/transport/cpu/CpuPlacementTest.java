@@ -119,7 +119,7 @@ class CpuPlacementTest {
 
     @Test
     void passesScarceCpusToThreadsOfAHigherPriority() throws Exception {
-        List<CpuRequest> auxiliaries = addProcesses(4, CpuRequest::forAuxiliary);
+        List<CpuRequest> auxiliaries = addProcesses(4, CpuRequest::forAuxiliaryServer);
         runProcesses(10);
         assertThat(auxiliaries).allMatch(CpuRequest::isPollingAllowed);
 
@@ -142,7 +142,7 @@ class CpuPlacementTest {
     void keepsMoreIdleTimeOnTheUnclaimedCpusWhileABusyThreadRunsThere() throws Exception {
         List<CpuRequest> servers = addProcesses(4, CpuRequest::forServer);
         runProcesses(2);
-        idlePercent = 15;
+        idlePercent = 10;
         runProcesses(40);
         assertThat(servers).allMatch(CpuRequest::isPollingAllowed);
 
@@ -188,7 +188,7 @@ class CpuPlacementTest {
     @Test
     void confinesAThreadButNotTheProcessesThatItStarts() throws Exception {
         BitSet allowedCpus = SchedulerCalls.getAffinity(0);
-        var placement = new CpuPlacement(namespace, allowedCpus, createTimesReader(), _ -> waitNs);
+        var placement = new CpuPlacement(namespace, allowedCpus, createTimesReader(), _ -> new ThreadTimes(0, waitNs));
         var oneCpu = new BitSet();
         oneCpu.set(allowedCpus.nextSetBit(0));
         placement.applyMasks(oneCpu, new int[] {callOnThread(SchedulerCalls::getThreadId)});
@@ -206,7 +206,7 @@ class CpuPlacementTest {
     private CpuPlacement createPlacement() {
         var cpus = new BitSet();
         cpus.set(0, CPU_COUNT);
-        return new CpuPlacement(namespace, cpus, createTimesReader(), _ -> waitNs);
+        return new CpuPlacement(namespace, cpus, createTimesReader(), _ -> new ThreadTimes(0, waitNs));
     }
 
     private Supplier<CpuTimes> createTimesReader() {
