@@ -59,3 +59,10 @@ suspected the design. Other jobs filled three of the unclaimed CPUs in that run.
 In that run, with the full state, the catch-up took 33 s: 6 s to start, 12 s to load and 13 s to replay at 970,000/s. The
 three operators used about 220 s of CPU for it, so on one machine the catch-up and the old cluster's p99 trade against
 each other. The replay is bound by the matching thread, at 95% of a CPU; the consensus thread is at 85%.
+
+## A load that closed its own links
+
+The chunk after the open orders builds all books, which blocked the snapshot thread for 2 s in these runs. Reading the code
+for longer blocks, I found that after 5 s the thread would count its own work as its peers' silence, close every link, and
+abandon the download for lack of a holder. A ten times larger state would have done so on each attempt. A test reproduces
+it, and a duty cycle now counts for at most 1 s of the timeout.

@@ -20,6 +20,9 @@ final class SnapshotPeer implements LinkListener {
     private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** One chunk of a large state can keep this thread busy for longer than the timeout, which is not the peer's silence. */
+    private static final long MAX_COUNTED_CYCLE_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final SnapshotContext context;
     private final ClusterMember member;
     private final PeerIdentity identity;
@@ -28,6 +31,7 @@ final class SnapshotPeer implements LinkListener {
     private @Nullable Link link;
     private PeerSummary summary = PeerSummary.EMPTY;
     private int connectionNumber;
+    private long lastCycleNs;
     private boolean isContacted;
     private boolean hasSummary;
     /** The time of the next connection attempt or, while there is a link, of its timeout. */
@@ -47,6 +51,7 @@ final class SnapshotPeer implements LinkListener {
         this.listener = listener;
         identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, generation, member.id());
         deadlineNs = context.clock().nanoTime();
+        lastCycleNs = deadlineNs;
     }
 
     /** Returns the latest summary, which is empty while the peer is not connected. */
@@ -81,6 +86,11 @@ final class SnapshotPeer implements LinkListener {
 
     void maintainLink() {
         long nowNs = context.clock().nanoTime();
+        if (link != null) {
+            deadlineNs = Math.min(
+                    nowNs + SILENCE_TIMEOUT_NS, deadlineNs + Math.max(0, nowNs - lastCycleNs - MAX_COUNTED_CYCLE_NS));
+        }
+        lastCycleNs = nowNs;
         if (nowNs < deadlineNs) {
             return;
         }

@@ -129,9 +129,13 @@ final class SnapshotCluster implements AutoCloseable {
         runFor(1000);
     }
 
+    void advanceClock(long durationMs) {
+        nowNs += TimeUnit.MILLISECONDS.toNanos(durationMs);
+    }
+
     void runFor(long durationMs) {
         for (long stepIndex = 0; stepIndex < durationMs; stepIndex++) {
-            nowNs += TimeUnit.MILLISECONDS.toNanos(1);
+            advanceClock(1);
             nodes.stream().filter(node -> node.agent != null && !node.isPaused).forEach(node -> node.agent.doWork());
         }
     }

@@ -160,6 +160,21 @@ class SnapshotRestoreTest {
     }
 
     @Test
+    void keepsItsLinksWhileOneChunkTakesLongerThanTheirTimeout() {
+        cluster.completeEpoch(1);
+        wipeNode();
+        var restore = node.agent.restoreSnapshot(ANY_SNAPSHOT);
+        runUntilLoaded(5);
+        SyntheticState.Restorer firstRestorer = node.restorer;
+
+        firstRestorer.nextChunkAction = () -> cluster.advanceClock(6000);
+        cluster.runFor(500);
+
+        assertThat(restore).isDone();
+        assertThat(firstRestorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
+    }
+
+    @Test
     void combinesPeersThatEachHaveADamagedChunk() {
         cluster.completeEpoch(1);
         wipeNode();

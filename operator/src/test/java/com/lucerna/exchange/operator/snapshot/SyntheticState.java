@@ -73,12 +73,15 @@ final class SyntheticState implements FrozenState {
     /** Records the hashes of the chunks that it is given. */
     static final class Restorer implements EngineRestorer {
         final List<Digest> chunkHashes = new ArrayList<>();
+        Runnable nextChunkAction = () -> {};
 
         @Override
         public void addChunk(DirectBuffer chunk, int offset, int length) {
             byte[] bytes = new byte[length];
             chunk.getBytes(offset, bytes);
             chunkHashes.add(Digest.computeSha256(bytes));
+            nextChunkAction.run();
+            nextChunkAction = () -> {};
         }
 
         @Override
