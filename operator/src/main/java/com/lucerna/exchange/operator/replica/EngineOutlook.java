@@ -10,6 +10,7 @@ public final class EngineOutlook {
     private long position;
     private long timeMs;
     private boolean hasPendingWork;
+    private int outputBytes;
     private long nextDeadlineMs = Engine.NO_DEADLINE;
     private long depositCursor;
     private @Nullable EpochSchedule epochSchedule;
@@ -18,6 +19,7 @@ public final class EngineOutlook {
         position = slot.position;
         timeMs = slot.timeMs;
         hasPendingWork = slot.hasPendingWork;
+        outputBytes = slot.hasEffect ? slot.getOutput().getLength() : outputBytes;
         nextDeadlineMs = slot.nextDeadlineMs;
         depositCursor = slot.depositCursor;
         epochSchedule = slot.epochSchedule;
@@ -33,6 +35,11 @@ public final class EngineOutlook {
 
     public boolean hasPendingWork() {
         return hasPendingWork;
+    }
+
+    /** Returns the length of the outputs of the last entry that took effect. */
+    public int getOutputBytes() {
+        return outputBytes;
     }
 
     public long getNextDeadlineMs() {

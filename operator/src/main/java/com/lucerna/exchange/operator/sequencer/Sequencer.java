@@ -31,6 +31,11 @@ public final class Sequencer {
     /** Every batch runs one slice of pending work, so small batches would queue slices faster than they execute. */
     private static final int MAX_OUTSTANDING_SLICES = 6;
 
+    /** A slice with this much output, such as one of liquidations, takes so long that fewer keep the engine busy. */
+    private static final int LONG_SLICE_OUTPUT_BYTES = 32 << 10;
+
+    private static final int MAX_OUTSTANDING_LONG_SLICES = 4;
+
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final OperatorSettings settings;
@@ -152,9 +157,12 @@ public final class Sequencer {
     private boolean isBatchDue(ClusterState state, long timeMs) {
         EngineOutlook outlook = replica.getOutlook();
         int outstandingCount = appender.getOutstandingCount();
+        int maxSliceCount = outlook.getOutputBytes() >= LONG_SLICE_OUTPUT_BYTES
+                ? MAX_OUTSTANDING_LONG_SLICES
+                : MAX_OUTSTANDING_SLICES;
         if (outstandingCount >= MAX_OUTSTANDING_PARTIAL_BATCHES
                 || slices.countSlices(outstandingCount, replica.getHashedIndex(), outlook.hasPendingWork())
-                        >= MAX_OUTSTANDING_SLICES) {
+                        >= maxSliceCount) {
             return inputs.hasFullBatch();
         }
         if (inputs.getQueuedBytes() > 0 || reads.needsEntry()) {
