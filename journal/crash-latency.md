@@ -1,0 +1,43 @@
+# Latency in the second of a crash
+
+## Problem
+
+In `workloads/crash.toml` the phase's p99 was within 10 ms, but that of the crash's own second was 35 to 47 ms. The workload now
+bounds `worst_second_p99_ms`, so that this is a missed bound.
+
+## Method
+
+A patched build wrote a time line to mapped files: each entry's execution time and output bytes, its time until verification,
+slow syncs, long duty cycles of every agent, and each late send and acknowledgment. The runs had 16 million orders, 29 cores and
+the crash at 20 s. It liquidates 25,600 accounts, which emits about 100 MB of events in 0.6 s.
+
+| Run | Change | Gateway shards, load threads | Steal | p99 of the crash's second | Of the calm seconds | `liquidation_s` | Full feed p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | None | 4, 4 | 1,003 s | 147 ms | 12 to 983 ms | 0.86 | 233 ms |
+| 2 | The [shorter order path](engine-speed.md#fourth-round-the-compiled-code); no deoptimization of load threads | 8, 4 | 46 s | 43 ms | 13 to 43 ms | 0.81 | 311 ms |
+| 3 | Slices are counted from the price report on | 6, 6 | 7 s | 14.7 ms | 3 to 5 ms | 0.58 | 68 ms |
+| 4 | A shard writes half of a long queue of answers; the feed thread sends after a bounded number of bytes | 6, 6 | 12 s | 13.1 ms | 3 to 10 ms | 0.58 | 160 ms |
+| 5 | 64 KiB of a feed link in a poll; 4 outstanding slices if their outputs are large (measured together) | 6, 6 | 0 s | **7.7 ms** | 2 to 4 ms | 0.66 | 14 ms |
+
+Each row is one run, and the steal differs, so the time lines are better evidence for a cause than the totals. In runs 1 and 2,
+`perf` and a sampler of thread times also ran on the polling threads' CPUs.
+
+## Causes
+
+1. **Slices behind the price report.** The leader allowed 6 outstanding entries while work was pending, and 64 otherwise. It learned
+   of the work only after executing the report. In run 2, 35 entries of a few messages had followed it by then, each with a slice
+   of 0.2 to 2.7 ms, and verification took 22.7 ms. With `SliceCounter` the same 40 ms had at most 6.3 ms.
+2. **The shard that carries all fills for the web API.** In run 3 verification took 2 ms while acknowledgments took up to 25 ms.
+   One shard of each gateway spent 310 to 370 of 600 ms in duty cycles of about 1.5 ms, against 50 to 120 ms on the other. Each such
+   cycle read up to 256 KiB of events and wrote to only 8 clients.
+3. **Six slices in front of every request.** A slice of liquidations takes 0.4 to 0.9 ms, so four still fill the slowest engine.
+   Slices of an ordinary scan take 32 µs and are limited by the round trip, so they keep the limit of 6.
+4. **The load generator.** Four load threads were saturated with or without the crash (send lag up to 14 ms). In run 1 the crash also
+   deoptimized every one of them, in a branch for far prices and in the decoding of a fill's kind.
+
+Not built: a slice budget that depends on the log time since the previous batch. It would cover every cause of sudden work, a
+scheduled funding payment too, but changes the rules. The leader's hint sees only a frame's first command; a miss costs latency
+and nothing else.
+
+Wrong guess: I expected the engine's speed to decide. It was 57 to 100% busy in the passing run too; what mattered was how much of its
+work stood in front of a request.
