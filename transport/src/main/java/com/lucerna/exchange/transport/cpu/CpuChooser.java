@@ -14,7 +14,7 @@ final class CpuChooser {
 
     /** The idle time, in CPUs, that the unclaimed ones need for background work. */
     private static final double MIN_IDLE_CPU_COUNT = 0.2;
-    /** What they need while a busy thread runs there, so that it usually finds a free one when it wakes. */
+    /** What they need while a busy thread of the order path runs there, so that it usually finds a free one when it wakes. */
     private static final double MIN_IDLE_CPU_COUNT_WITH_BUSY_THREAD = 1;
     /** What a claim must leave. The margin keeps it from being given back at once. */
     private static final double MIN_IDLE_CPU_COUNT_AFTER_CLAIM = 1.2;

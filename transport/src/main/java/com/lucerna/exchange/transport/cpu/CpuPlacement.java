@@ -179,8 +179,11 @@ public final class CpuPlacement {
             throws IOException {
         CpuClaim.Table claims = initialClaims;
         Optional<CpuPriority> waitingPriority = waitList.readHighestPriority();
-        boolean isSaturated =
-                CpuChooser.isSaturated(getUnclaimedCpus(claims), waitingPriority.isPresent(), idleShareByCpu);
+        // The order path gives up no CPU for the latency of an auxiliary thread.
+        boolean hasBusyThread = waitingPriority
+                .filter(priority -> priority.compareTo(CpuPriority.LOAD) >= 0)
+                .isPresent();
+        boolean isSaturated = CpuChooser.isSaturated(getUnclaimedCpus(claims), hasBusyThread, idleShareByCpu);
         saturatedIntervalCount = isSaturated ? saturatedIntervalCount + 1 : 0;
         for (CpuGrant grant : grants) {
             boolean isOutranked = waitingPriority

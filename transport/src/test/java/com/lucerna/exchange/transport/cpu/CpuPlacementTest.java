@@ -139,10 +139,11 @@ class CpuPlacementTest {
     }
 
     @Test
-    void keepsMoreIdleTimeOnTheUnclaimedCpusWhileABusyThreadRunsThere() throws Exception {
+    void keepsMoreIdleTimeOnTheUnclaimedCpusWhileAThreadOfTheOrderPathRunsThere() throws Exception {
         List<CpuRequest> servers = addProcesses(4, CpuRequest::forServer);
         runProcesses(2);
         idlePercent = 10;
+        addProcesses(1, CpuRequest::forAuxiliaryServer);
         runProcesses(40);
         assertThat(servers).allMatch(CpuRequest::isPollingAllowed);
 
