@@ -61,3 +61,4 @@ on. Its verdicts are model-labelled. None hides lost data or a wrong answer.
 | Audit: a guard's login is repeated after `UNAVAILABLE`; the replayed login is a valid one for an earlier challenge, with the next connection number | The same expected answers |
 | Simulator: the fault `CLUSTER_CPU_STARVATION` and `StarvationTest` | Additive. Each seed's mixed faults differ from before |
 | Web load: an unknown outcome is repeated, and the order of a repeated call is not checked | The run is checked where it was reported as unchecked |
+| `WebClient` repeats a read that is refused with -1008 | A slow login no longer fails a web test |

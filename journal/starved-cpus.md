@@ -55,6 +55,11 @@ after 15 s of the same, for one seed.
 The cost: a frozen leader is replaced more slowly until 5 s for each doubling after the starvation. A gateway still refuses with
 `NO_MAJORITY` if the leader's thread gets no CPU for 800 ms. It cannot tell that from a lost majority, and P10 allows it 1 s.
 
+On real processes, eight audit clusters with the 100 ms timeout shared 16 cores at a load average of 280 to 380. In the 225 s
+allowed, no `upgrade` command failed, and each cluster reached a handoff and had 4 to 8 leaders in all; eight handoffs were aborted and one
+completed. Beside them a cluster on 10 cores of its own, with CPU placement on, passed 12 faults and had a gap of 113 ms when
+an operator was isolated.
+
 ## Where the suite's CPU time went
 
 `GatewayLifecycleTest` on 2 CPUs, one run each, side by side:
@@ -84,3 +89,10 @@ path begins with directories, and their servers never exit cleanly.
 | The search for free ports bound ports of another deployment before it saw that one's reservation | Reading | It reserves first |
 | Two tests closed an ephemeral port and bound it again later | Reading | The port stays bound without listening |
 | The audit's login guards took `UNAVAILABLE` for a wrong answer | Reading | They repeat such a login |
+
+## What still fails
+
+| Condition | Result |
+| --- | --- |
+| `BenchTest`'s smoke run on a share of 3 CPUs at a load average of 150 | 2 of 2 failed: the web load's 30 s to drain passed in one, and a worker exited for a reason that was not kept in the other. On 2 CPUs, 4 of 4 passed |
+| Two audit clusters on a share of 3 CPUs at a load average of 130 | Both failed: restarted operators needed over 120 s in one, and logins over 7 s in the other. The audit's servers share one scheduler group, so together they got the share of one process. On 2 CPUs one cluster passed, with upgrades |

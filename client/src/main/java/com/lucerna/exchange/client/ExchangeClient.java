@@ -129,30 +129,37 @@ public final class ExchangeClient implements AutoCloseable {
     }
 
     /**
-     * Executes a batch, and clears {@code commands}. It throws the failure of the first command that has no result,
-     * although others may have executed. A batch is resubmitted only if each of its commands was refused or has expired.
+     * Executes a batch, and clears {@code commands}. It counts as refused, and may be resubmitted, only if each of its
+     * commands was refused or has expired. Otherwise a missing result among several causes an {@code IncompleteBatch}.
      */
     public List<CommandResult> executeBatch(Commands commands) {
         var deadline = new CallDeadline(timeout);
         try {
             while (true) {
+                List<CompletableFuture<CommandResult>> outcomes = new ArrayList<>();
                 List<CommandResult> results = new ArrayList<>();
                 List<ExchangeException> failures = new ArrayList<>();
                 for (CompletableFuture<CommandResult> outcome : submit(commands.copyBatch())) {
                     try {
                         results.add(deadline.awaitFinalResult(outcome));
+                        outcomes.add(CompletableFuture.completedFuture(results.getLast()));
                     } catch (ExchangeException failure) {
                         failures.add(failure);
+                        outcomes.add(CompletableFuture.failedFuture(failure));
                     }
                 }
-                boolean mayResubmit = isResubmissionEnabled
-                        && results.stream().allMatch(result -> result.code() == ResultCode.EXPIRED)
+                boolean hasNoEffect = results.stream().allMatch(result -> result.code() == ResultCode.EXPIRED)
                         && failures.stream().allMatch(ExchangeException.Refused.class::isInstance);
                 if (failures.isEmpty()) {
-                    if (!mayResubmit || deadline.hasPassed()) {
+                    if (!hasNoEffect || !isResubmissionEnabled || deadline.hasPassed()) {
                         return results;
                     }
-                } else if (!mayResubmit || !awaitRetry(deadline, (ExchangeException.Refused) failures.getFirst())) {
+                } else if (!hasNoEffect) {
+                    throw outcomes.size() == 1
+                            ? failures.getFirst()
+                            : new ExchangeException.IncompleteBatch(outcomes, failures);
+                } else if (!isResubmissionEnabled
+                        || !awaitRetry(deadline, (ExchangeException.Refused) failures.getFirst())) {
                     throw failures.getFirst();
                 }
             }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The reasons for which a call of the SDK ends without a result. */
@@ -47,6 +48,24 @@ public abstract sealed class ExchangeException extends RuntimeException {
         /** Returns the future that ends when the outcome is known, or when the session is closed before that. */
         public CompletableFuture<CommandResult> getFinalOutcome() {
             return finalOutcome;
+        }
+    }
+
+    /** A batch has no result for some command, and others have or may have executed. Do not send it again as a whole. */
+    public static final class IncompleteBatch extends ExchangeException {
+        private static final long serialVersionUID = 1L;
+
+        private final transient List<CompletableFuture<CommandResult>> outcomes;
+
+        IncompleteBatch(List<CompletableFuture<CommandResult>> outcomes, List<ExchangeException> failures) {
+            super("failureCount=" + failures.size() + " of commandCount=" + outcomes.size()
+                    + " have no result; the first: " + failures.getFirst().getMessage());
+            this.outcomes = outcomes;
+        }
+
+        /** Returns a completed future for each command, with its result, refusal or unknown outcome. */
+        public List<CompletableFuture<CommandResult>> getOutcomes() {
+            return outcomes;
         }
     }
 

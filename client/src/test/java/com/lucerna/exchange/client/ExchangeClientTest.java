@@ -111,13 +111,20 @@ final class ExchangeClientTest {
     }
 
     @Test
-    void neverResubmitsABatchOfWhichAPartHasExecuted() {
+    void reportsEachOutcomeOfABatchOfWhichAPartHasExecuted() {
         CompletableFuture<List<CommandResult>> call = startCall(() -> client.enableResubmission()
                 .executeBatch(new Commands().cancelOrder(5).cancelOrder(6)));
         long sequence = takeRequests().firstSequence();
         sendRefusal(sequence);
         sendResult(sequence + 1, ResultCode.OK);
-        assertThatThrownBy(call::join).hasCauseInstanceOf(ExchangeException.Refused.class);
+        assertThatThrownBy(call::join)
+                .cause()
+                .isInstanceOfSatisfying(ExchangeException.IncompleteBatch.class, batch -> {
+                    assertThat(batch.getOutcomes().getFirst().exceptionNow())
+                            .isInstanceOf(ExchangeException.Refused.class);
+                    assertThat(batch.getOutcomes().getLast().resultNow().sequence())
+                            .isEqualTo(sequence + 1);
+                });
     }
 
     @Test

@@ -41,7 +41,7 @@ public final class MarketMaker {
             while (true) {
                 try {
                     replaceQuotes(client, Integer.parseInt(arguments[4]));
-                } catch (ExchangeException.Refused | ExchangeException.OutcomeUnknown exception) {
+                } catch (ExchangeException.Refused | ExchangeException.IncompleteBatch exception) {
                     // The next batch starts with a mass cancel, so it is right whatever became of this one.
                     System.err.println(exception.getMessage());
                 }
