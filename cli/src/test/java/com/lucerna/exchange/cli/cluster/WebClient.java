@@ -110,7 +110,7 @@ final class WebClient implements AutoCloseable {
         HttpResponse<String> response;
         do {
             response = client.send(requestFactory.get().build(), HttpResponse.BodyHandlers.ofString());
-        } while (response.body().contains("\"code\":-1008") && System.nanoTime() - deadlineNs < 0);
+        } while (response.statusCode() == 503 && System.nanoTime() - deadlineNs < 0);
         return response;
     }
 
