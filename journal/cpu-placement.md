@@ -102,12 +102,13 @@ scheduler statistics showed how that became a binary p99 of 15 to 180 ms:
 
 1. Cold web code made the compilers of four gateways use over 3 CPUs, and wait for 17 more, on the unclaimed CPUs.
 2. Those were saturated, so the load threads gave their CPUs back, as designed.
-3. Web threads had a server's rank and claim first, so any of those CPUs could go to them, and nothing took it back.
+3. Web threads had a server's rank and claimed first, so those CPUs could go to them, and nothing took them back. This
+   step is inferred from the code and from an earlier run, in which the web threads used 3.2 CPUs.
 4. CPUs were given back only below 0.2 CPUs of idle time. A pool at 90% is enough for snapshots, but not for a thread
    that a client waits for. The kernel also splits a session's share among its runnable threads, pollers included.
 
 A process now publishes the highest priority among its busy threads without a CPU. Lower priorities give way, and while
-there is any such thread the unclaimed CPUs keep √count / 2 of idle time. In the limit nothing polls. A disk writer with an
+there is any such thread the unclaimed CPUs keep idle time, at first √count / 2 CPUs. In the limit nothing polls. A disk writer with an
 exclusive CPU gives it back too; in the runs below it did not yet, and three of them held three CPUs for 0.45 of work.
 
 One run each on 14 CPUs with 19 busy threads: 2 gateways and 2 workers of 2 threads, 50,000 messages/s and 3,000 web calls/s.
@@ -124,5 +125,16 @@ So the worst case is now that of no placement. The price is the last column: a n
 warm and lightly loaded. Fewer compiler threads showed no gain, in a run with more steal, and were not adopted. Lowering
 their priority was not tried, because a safepoint waits for a preempted compiler.
 
+Two corrections followed, so the table is of the first version only:
+
+- **A reserve that grows with the pool can trap it.** A reference run on 29 CPUs with steal held 16 to 19 claims instead of
+  27. A thread that blocks uses most of a CPU on this machine, so a release frees little, while the reserve rose with each.
+  The reserve is now 1 CPU, and a claim must leave 1.2 after counting the time that its thread already uses.
+- **Only a thread of the order path raises the reserve.** On 26 CPUs a waiting web thread made load threads give their CPUs
+  back. A web thread can therefore share a pool that has only 0.2 CPUs of idle time.
+
+A slice of 100 µs (`sched_setattr`) for web threads without a CPU, switched on in every second phase of one run, gave a
+web p99 of 35, 14 and 24 ms against 17, 21 and 23. It was not adopted.
+
 Two other designs were not built. Web threads that share one polling CPU would depend on `sched_yield` across sessions.
-Running the web API on a shard's thread would put about 100 µs a call on the order path.
+Running the web API on a shard's thread would put over 100 µs a call on the order path.

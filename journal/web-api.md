@@ -74,8 +74,53 @@ Row 5 meets the target, and is the only run that shows both halves of it. Two la
 - `-XX:PerMethodTrapLimit=0` was suspected, because lambdas were allocated through the runtime. The warm loop took 2.2 to
   2.7 µs with it and 2.8 to 3.1 µs without, so it stays.
 - A cold web API is slow. In row 5's first 15 s, at 1,000 calls a second, p99 was 1.2 s, most of it (0.9 s) the lag of the
-  equally cold generator. Row 3 never recovered from a cold start at the full rate on about four shared CPUs. There is no
-  warm-up of the web API at start.
+  equally cold generator. Row 3 never recovered from a cold start at the full rate on about four shared CPUs.
+
+### The default topology
+
+[CPU placement](cpu-placement.md#more-busy-threads-than-cpus) now ranks the web threads last. Six runs on a second 32-core
+machine then had one generator thread, with the same rank as the gateways' web threads. Three of them also had an
+unrelated change to the load threads. In ms:
+
+| Steal (s) | Binary p99 without / with | REST p50 / p99 | Generator's send lag, p99 |
+| --- | --- | --- | --- |
+| 1.3 | 1.69 / 1.74 | 1.06 / 3.9 | 1.0 |
+| 1.6 (changed) | 1.94 / 2.13 | 1.6 / 24 | 15 |
+| 5.5 (changed) | 2.06 / 2.40 | 1.8 / 21 | 12 |
+| 5.6 | 1.90 / 1.98 | 1.5 / 20 | 12 |
+| 33 (changed) | 3.7 / 4.4 | 5.2 / 43 | 27 |
+| 194 | 7.3 / 9.7 | 1,221 / 2,540 | 2,507 |
+
+The binary fault was gone, and the generator was the limit: it costs 80 to 140 µs a call. It now has two threads, which
+rank above the gateways' web threads.
+
+A call costs a gateway about 145 µs at 2,500 a second. The profile is flat: system calls are 19%, TLS 9%, and parsing and
+formatting JSON 7%. Four settings ran side by side on 7 CPUs each; the web threads' CPUs at 5,000 calls a second, in two
+phases:
+
+| JVM options | CPUs |
+| --- | --- |
+| The launcher's | 0.74, 0.59 |
+| Transparent huge pages, which reach only the code cache here | 0.72, 0.74 |
+| The default trap limits | 0.72, 0.73 |
+| Serial collector with a 16 MiB young generation, and huge pages | 0.58, 0.70 |
+
+So page walks, unpruned code and allocation into cold memory were wrong guesses, or are each too small to see.
+
+### Warm-up
+
+A gateway had no warm-up to extend. It now sends itself one call of each kind with a wrong signature before it reports
+ready. A client's first calls on a busy machine, in ms, over six and four gateway starts:
+
+| | TLS handshake | First order, with its login | WebSocket upgrade, with 40 ms of the client's | First WebSocket call |
+| --- | --- | --- | --- | --- |
+| Before | 34-53 | 67-154 | 59-117 | 22-34 |
+| After | 6-11 | 39-49 | 44-46 | 10-21 |
+
+That only loads classes. Compiling the path takes 8 s of CPU time and thousands of orders, which would need a simulated
+exchange inside the gateway, and would be spent at each restart of an upgrade, with or without web clients. The bench's
+first phase still has a p99 near 1 s, three quarters of it the send lag of its own cold thread. Untimed orders before the
+start broke the checker's comparison with the feed, which starts later, and were removed.
 
 ### Not done
 
