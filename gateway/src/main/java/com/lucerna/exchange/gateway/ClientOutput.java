@@ -36,8 +36,7 @@ final class ClientOutput {
 
     private static final long MAX_LAZY_DELAY_NS = MILLISECONDS.toNanos(30);
 
-    /** Bounds the time until the next poll of the network. */
-    private static final int MAX_ANSWER_FLUSHES = 8;
+    private static final int MIN_ANSWER_FLUSHES = 8;
 
     private static final int MAX_TEXT_LENGTH = 254;
 
@@ -126,10 +125,14 @@ final class ClientOutput {
                         .message(message.substring(0, Math.min(message.length(), MAX_TEXT_LENGTH))));
     }
 
-    /** Flushes some connections that have answers, and returns their count. */
+    /**
+     * Flushes some connections that have answers, and returns their count. A few keep the next poll of the network near.
+     * Half of a long queue keeps a flood of input from starving the answers.
+     */
     int flushAnswers() {
+        int maxFlushCount = Math.max(MIN_ANSWER_FLUSHES, answerQueue.size() / 2);
         int flushCount = 0;
-        for (; flushCount < MAX_ANSWER_FLUSHES && !answerQueue.isEmpty(); flushCount++) {
+        for (; flushCount < maxFlushCount && !answerQueue.isEmpty(); flushCount++) {
             ClientConnection client = answerQueue.removeFirst();
             client.isInAnswerQueue = false;
             flushClient(client);

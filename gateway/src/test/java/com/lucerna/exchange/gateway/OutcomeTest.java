@@ -10,6 +10,8 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,20 @@ class OutcomeTest {
         assertThat(fixture.leader.takeReceived()).containsExactly("requests 11-12 after 10", "requests 13 after 12");
         assertThat(fixture.leader.orderLink.flushCount).isEqualTo(leaderFlushCount + 1);
         assertThat(client.link.flushCount).isEqualTo(clientFlushCount + 1);
+    }
+
+    @Test
+    void flushesAtLeastHalfOfManyWaitingClientsInEachDutyCycle() {
+        List<TestClient> clients = IntStream.range(2, 202)
+                .mapToObj(sessionId -> fixture.logIn(sessionId, 10))
+                .toList();
+        clients.forEach(other -> other.sendRequests(11, ORDER));
+        clients.forEach(other -> fixture.leader.sendResults(other, 11));
+
+        fixture.shard.doWork();
+
+        assertThat(clients.subList(0, 100)).allMatch(other -> other.link.flushedFrames.size() == 1);
+        assertThat(clients).allMatch(other -> other.takeReceived().equals(List.of("result 11")));
     }
 
     @Test

@@ -2,8 +2,7 @@ package com.lucerna.exchange.transport;
 
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -161,7 +160,7 @@ public final class OffloadedNetwork {
 
     private final class SocketAgent implements Agent {
         /** The links with bytes that their socket has not accepted yet. */
-        private final List<Sender> senders = new ArrayList<>();
+        private final ArrayDeque<Sender> senders = new ArrayDeque<>();
 
         @SuppressWarnings("UnnecessaryLambda") // A method reference would be allocated at each use.
         private final EventChannel.Handler<ProxyLink> commandHandler = this::executeCommand;
@@ -169,7 +168,11 @@ public final class OffloadedNetwork {
         @Override
         public int doWork() {
             int workCount = commands.readEvents(commandHandler);
-            flushLinks();
+            for (int remainingCount = senders.size(); remainingCount > 0; remainingCount--) {
+                flushLink(senders.remove());
+                // More frames arrive during a write, and the remaining writes carry them.
+                workCount += commands.readEvents(commandHandler);
+            }
             if (events.getUnpublishedBytes() < MAX_UNPUBLISHED_BYTES) {
                 workCount += network.poll();
             }
@@ -193,20 +196,13 @@ public final class OffloadedNetwork {
             }
         }
 
-        private void flushLinks() {
-            int keptCount = 0;
-            for (int index = 0; index < senders.size(); index++) {
-                Sender sender = senders.get(index);
-                sender.link.flush();
-                long queuedBytes = sender.link.isOpen() ? sender.link.getQueuedBytes() : 0;
-                sender.acceptedBytes.setOpaque(sender.takenBytes - queuedBytes);
-                sender.hasOutput = queuedBytes > 0;
-                if (sender.hasOutput) {
-                    senders.set(keptCount++, sender);
-                }
-            }
-            while (senders.size() > keptCount) {
-                senders.removeLast();
+        private void flushLink(Sender sender) {
+            sender.link.flush();
+            long queuedBytes = sender.link.isOpen() ? sender.link.getQueuedBytes() : 0;
+            sender.acceptedBytes.setOpaque(sender.takenBytes - queuedBytes);
+            sender.hasOutput = queuedBytes > 0;
+            if (sender.hasOutput) {
+                senders.add(sender);
             }
         }
 

@@ -20,10 +20,9 @@ import org.slf4j.LoggerFactory;
 final class TlsLink extends Selectable implements Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(TlsLink.class);
     private static final int FRAME_HEADER_BYTES = Integer.BYTES;
-    /** With {@link #MAX_CLIENT_READ_COUNT}, bounds what one client can make a gateway process in one duty cycle. */
-    private static final int CLIENT_READ_BYTES = 32 << 10;
-    /** Among thousands of links, a duty cycle can be too long for a busy one to keep up with a single read. */
-    private static final int MAX_CLIENT_READ_COUNT = 4;
+    /** Bounds what one client can make a gateway process in one duty cycle. */
+    private static final int CLIENT_READ_BYTES = 64 << 10;
+
     /** Senders apply their own, lower limits. This one stops a sender that has none from exhausting the memory. */
     private static final int MAX_QUEUED_BYTES = 128 << 20;
 
@@ -286,16 +285,6 @@ final class TlsLink extends Selectable implements Link {
     }
 
     private void readInput() {
-        int remainingCount = kind == LinkKind.CLIENT ? MAX_CLIENT_READ_COUNT : 1;
-        do {
-            readOnce();
-        } while (--remainingCount > 0
-                && state == State.OPEN
-                && isReadEnabled
-                && requireNonNull(records).wasLastReadFull());
-    }
-
-    private void readOnce() {
         ByteQueue input = undeliveredInput != null ? undeliveredInput : buffers.plaintextInput;
         String endReason = null;
         try {

@@ -21,8 +21,6 @@ final class TlsRecordLayer {
     /** Ciphertext that the socket did not accept. */
     private @Nullable ByteQueue unsentCiphertext;
 
-    private boolean wasLastReadFull;
-
     TlsRecordLayer(Socket socket, SSLEngine engine, LinkBuffers buffers, byte[] initialCiphertext) {
         this.socket = socket;
         this.engine = engine;
@@ -43,7 +41,6 @@ final class TlsRecordLayer {
             int offset = ciphertext.getWriteOffset();
             int readBytes = socket.recvAddress(ciphertext.getAddress(), offset, offset + maxBytes);
             ciphertext.commit(Math.max(readBytes, 0));
-            wasLastReadFull = readBytes == maxBytes;
             boolean isOpen = decrypt(ciphertext, plaintext);
             unreadCiphertext = buffers.saveRemainder(ciphertext);
             return isOpen && readBytes >= 0;
@@ -74,11 +71,6 @@ final class TlsRecordLayer {
         } finally {
             ciphertext.clear();
         }
-    }
-
-    /** Returns whether the socket probably has more than the last {@link #read} took. */
-    boolean wasLastReadFull() {
-        return wasLastReadFull;
     }
 
     int getUnsentBytes() {
