@@ -127,10 +127,10 @@ final class ClientOutput {
 
     /**
      * Flushes some connections that have answers, and returns their count. A few keep the next poll of the network near.
-     * Half of a long queue keeps a flood of input from starving the answers.
+     * A quarter of a long queue keeps a flood of input from starving the answers.
      */
     int flushAnswers() {
-        int maxFlushCount = Math.max(MIN_ANSWER_FLUSHES, answerQueue.size() / 2);
+        int maxFlushCount = Math.max(MIN_ANSWER_FLUSHES, answerQueue.size() / 4);
         int flushCount = 0;
         for (; flushCount < maxFlushCount && !answerQueue.isEmpty(); flushCount++) {
             ClientConnection client = answerQueue.removeFirst();

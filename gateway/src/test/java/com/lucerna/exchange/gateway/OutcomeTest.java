@@ -35,7 +35,7 @@ class OutcomeTest {
     }
 
     @Test
-    void flushesAtLeastHalfOfManyWaitingClientsInEachDutyCycle() {
+    void flushesAQuarterOfManyWaitingClientsInEachDutyCycle() {
         List<TestClient> clients = IntStream.range(2, 202)
                 .mapToObj(sessionId -> fixture.logIn(sessionId, 10))
                 .toList();
@@ -44,7 +44,7 @@ class OutcomeTest {
 
         fixture.shard.doWork();
 
-        assertThat(clients.subList(0, 100)).allMatch(other -> other.link.flushedFrames.size() == 1);
+        assertThat(clients.subList(0, 50)).allMatch(other -> other.link.flushedFrames.size() == 1);
         assertThat(clients).allMatch(other -> other.takeReceived().equals(List.of("result 11")));
     }
 

@@ -36,6 +36,9 @@ import org.agrona.concurrent.NanoClock;
 public final class FeedAgent extends FrameListener implements Agent {
     private static final int MAX_SLOTS_PER_CYCLE = 256;
 
+    /** A slice of liquidations has a large output, and nothing is sent before the duty cycle ends. */
+    private static final int MAX_OUTPUT_BYTES_PER_CYCLE = 256 << 10;
+
     /** Beyond this many replayed records, the next replay waits until the pipeline is empty. */
     private static final int MAX_REPLAYED_RECORDS = 4096;
 
@@ -118,7 +121,13 @@ public final class FeedAgent extends FrameListener implements Agent {
 
     private int publishSlots() {
         int slotCount = 0;
-        for (Slot slot; slotCount < MAX_SLOTS_PER_CYCLE && (slot = pipeline.peekUnpublished()) != null; slotCount++) {
+        long outputBytes = 0;
+        for (Slot slot;
+                slotCount < MAX_SLOTS_PER_CYCLE
+                        && outputBytes < MAX_OUTPUT_BYTES_PER_CYCLE
+                        && (slot = pipeline.peekUnpublished()) != null;
+                slotCount++) {
+            outputBytes += slot.getOutput().getLength();
             publishSlot(slot);
             pipeline.markPublished();
         }
