@@ -123,3 +123,30 @@ beyond the disk's own p99 for six hops and a burst. Not measured: what verificat
 A follower that lost its disk 35 s into an epoch was under 1 s behind after 39 s, against at most 24 s before this round.
 The leader ended the epoch early for it 8 s after its start, and that checkpoint took 13 s. Whether that, or its restore
 on the shared CPUs, cost the time was not traced, nor was the moment at which it voted.
+
+## Third round: what is left in the socket threads
+
+A closed loop of TLS echoes on one thread costs 20 µs a round trip with 16 connections and 28 µs with 5,000, and two
+thirds of that is in the two sends. So instructions in the kernel set the cost, more than cache misses do. A quarter to a
+third of all segments are pure acknowledgments: Linux sends one whenever two small segments arrive with none going back,
+and no socket option prevents that.
+
+The comparisons below are three alternating pairs on a machine whose steal changed from run to run, from none to 4 CPUs.
+Only pairs of runs with similar steal are quoted. Latencies are p99 in ms.
+
+| Tried | Result |
+| --- | --- |
+| Shenandoah with huge pages and compact headers, and huge pages for `malloc`, in the echo loop | 28-37 µs against 28-32. ZGC's heap gets no huge pages on these machines, and I had expected that to matter |
+| Ten shards and ten load threads | No gain: 2.6, 4.4 and 44 against 3.0, 3.3 and 6.4. The order port's cycle in a burst grew from 130 to 190 µs at p90, and three CPUs were too few for the other threads |
+| Load threads that write a quarter of their waiting sessions between two reads | Worse: 2.05 and 2.26 against 1.71 and 1.94 at 200,000/s, and twice the send lag at every rate, because feed events then came first. Removed |
+| A shard writes a quarter of its waiting answers in a cycle, not 8. With it: the order port takes new frames between writes, one read of 64 KiB replaces four of 32, and the feed agent routes at most 256 KiB before it writes. The four were not timed apart | With about 0.5 CPU of steal, 14 and 15 against 22 at 600,000/s, 24 and 29 against 55 and 189 at 800,000/s, and 38 and 60 against 295 and 346 at 1,000,000/s. No difference at 200,000/s. At 1,000,000/s the full feed now lags by 0.1 to 0.8 s instead of 30 ms: orders come first. Kept |
+| Half of the waiting answers | The same for orders, but the feed lagged by 0.7 s at 800,000/s in one run |
+
+With no steal the full state gave 4.7 ms at 400,000/s, 11.7 at 600,000, 21 at 800,000 and 40 at 1,000,000. The load
+threads' own lag was 4.5, 10 and 20 ms of the last three. At 800,000/s a load thread spent 33% of its time in the kernel,
+16% in TLS, 17% on feed events (13 deliveries a message) and 25% on drawing and checking messages, and was never idle; the
+shards were a quarter idle. Reaching 10 ms at a million needs about 35% less work in both, and no single item offers a
+tenth of that.
+
+Estimated from traces and not built: a second order-port thread would save about 80 µs of a burst's 1,400, for one more
+CPU.
