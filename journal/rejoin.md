@@ -66,3 +66,9 @@ The chunk after the open orders builds all books, which blocked the snapshot thr
 for longer blocks, I found that after 5 s the thread would count its own work as its peers' silence, close every link, and
 abandon the download for lack of a holder. A ten times larger state would have done so on each attempt. A test reproduces
 it, and a duty cycle now counts for at most 1 s of the timeout.
+
+## A wait without an end
+
+A model's review found that every save of the leader renewed the wait for the certificate. With short epochs, and a
+certificate that needed the waiting operator itself, it never loaded a state. Only the awaited save renews the wait now,
+it has an absolute bound, and it never resumes. `CatchUpTargetTest` has the case.

@@ -20,8 +20,13 @@ public final class CatchUpPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUpPlanner.class);
     private static final long STATUS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The longest wait for a certificate while the leader is not saving. */
+    /** The longest wait for a certificate after the leader has saved the awaited snapshot, or while it is not saving. */
     private static final long CERTIFICATE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** With the time for one snapshot at the following rate, it bounds the wait for a save that hangs or fails. */
+    private static final long MIN_SAVE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long MIN_SAVE_BYTES_PER_SECOND = 20 << 20;
 
     /** After this a peer gets the old log anyway, so that one that cannot load a snapshot still becomes a voter. */
     private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(60);
@@ -48,7 +53,9 @@ public final class CatchUpPlanner {
         long targetTerm;
         long targetNs;
         long deferredIndex;
+        long awaitedEpoch;
         long certificateDeadlineNs;
+        boolean isWaitOver;
         boolean hasEndedEpoch;
         boolean isTargetPublished;
         boolean isCatchingUp;
@@ -145,6 +152,10 @@ public final class CatchUpPlanner {
             peer.targetNs = nowNs;
             peer.deferredIndex = Math.max(0, replica.getSubmittedIndex() - 2 * replayCount);
             peer.certificateDeadlineNs = nowNs + CERTIFICATE_TIMEOUT_NS;
+            peer.awaitedEpoch = replica.getCommittedState().getEpoch()
+                    - (replica.getEpochStartPosition() >= peer.targetPosition ? 1 : 0);
+            peer.isWaitOver = false;
+            peer.isTargetPublished = false;
             peer.hasEndedEpoch = false;
             peer.isCatchingUp = true;
             LOG.info(
@@ -157,15 +168,22 @@ public final class CatchUpPlanner {
     /** Publishes a target only while its checkpoint exists or can be expected, and returns whether to end the epoch for it. */
     private boolean publishTarget(Peer peer, boolean isAccepting, long nowNs) {
         SnapshotStatus status = snapshots.getStatus();
+        boolean wasPublished = peer.isTargetPublished;
         peer.isTargetPublished = peer.position < peer.targetPosition;
         if (!peer.isTargetPublished || status.certifiedPosition() >= peer.targetPosition) {
             return false;
         }
-        if (status.isSaving()) {
+        if (status.isSaving() && status.savedEpoch() < peer.awaitedEpoch) {
             peer.certificateDeadlineNs = nowNs + CERTIFICATE_TIMEOUT_NS;
         }
         boolean canCertify = isAccepting && hasCurrentMajority(nowNs);
-        peer.isTargetPublished = canCertify && nowNs - peer.certificateDeadlineNs < 0;
+        long saveTimeoutNs =
+                MIN_SAVE_TIMEOUT_NS + TimeUnit.SECONDS.toNanos(status.lastSnapshotBytes() / MIN_SAVE_BYTES_PER_SECOND);
+        // A wait never resumes: the certificate may need this peer, whose load of an older snapshot must then finish.
+        peer.isWaitOver |= (wasPublished && !canCertify)
+                || nowNs - peer.certificateDeadlineNs >= 0
+                || nowNs - peer.targetNs >= saveTimeoutNs;
+        peer.isTargetPublished = canCertify && !peer.isWaitOver;
         // An engine takes no snapshot while its last one is being saved.
         boolean isCheckpointInProgress = status.isSaving() || status.savedEpoch() > status.certifiedEpoch();
         boolean isEpochEndDue = canCertify

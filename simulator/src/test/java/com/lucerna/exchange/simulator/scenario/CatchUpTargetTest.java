@@ -1,0 +1,72 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatchUpTargetTest {
+    private static final long EPOCH_LENGTH_MS = 18_000;
+
+    @ParameterizedTest(name = "isCertifiedInTime={0}")
+    @ValueSource(booleans = {true, false})
+    void wipedFollowerAwaitsTheEarlyCheckpointForALimitedTime(boolean isCertifiedInTime) {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            simulation.workload.placeRestingOrders(3_000);
+            List<OperatorServer> followers = listFollowers(simulation);
+            OperatorServer wiped = followers.getFirst();
+            Runnable repair = followers.getLast().slowDisks(0, isCertifiedInTime ? 3_000 : 15_000);
+
+            wiped.wipeDisks().run();
+            simulation.runForMs(2_000);
+            OperatorReport waiting = wiped.createReport();
+            assertThat(waiting.execution().isLoaded()).isFalse();
+            assertThat(waiting.log().lastIndex())
+                    .isLessThan(getLeader(simulation).createReport().log().lastIndex());
+
+            if (isCertifiedInTime) {
+                repair.run();
+            }
+            simulation.waitUntil("the rejoin", () -> wiped.matchesReport(OperatorReport::hasRecovered));
+            if (!isCertifiedInTime) {
+                repair.run();
+            }
+            assertThat(wiped.createReport().execution().requestCount() >= 3_000).isEqualTo(!isCertifiedInTime);
+        });
+    }
+
+    @Test
+    void restartedFollowerLoadsWhileFrequentCheckpointsNeedItsSignature() {
+        assertPasses(3, 2_000, simulation -> {
+            simulation.workload.placeRestingOrders(3_000);
+            simulation.workload.setTrading(true);
+            OperatorServer leader = getLeader(simulation);
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable repairFollower = followers.getFirst().slowDisks(0, 3_600_000);
+            Runnable repairLeader = leader.slowDisks(0, 20);
+            simulation.runForMs(2_500);
+            Runnable restart = followers.getLast().kill();
+            simulation.workload.placeRestingOrders(3_000);
+            simulation.runForMs(3_000);
+            long certifiedEpoch = leader.createReport().snapshots().certifiedEpoch();
+
+            restart.run();
+            simulation.runForMs(5_000);
+            assertThat(followers.getLast().createReport().execution().isLoaded())
+                    .isFalse();
+            simulation.runForMs(15_000);
+
+            assertThat(leader.createReport().snapshots().certifiedEpoch()).isGreaterThan(certifiedEpoch);
+            repairFollower.run();
+            repairLeader.run();
+            followers.getFirst().kill().run();
+        });
+    }
+}
