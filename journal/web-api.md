@@ -92,7 +92,9 @@ unrelated change to the load threads. In ms:
 | 194 | 7.3 / 9.7 | 1,221 / 2,540 | 2,507 |
 
 The binary fault was gone, and the generator was the limit: it costs 80 to 140 µs a call. It now has two threads, which
-rank above the gateways' web threads.
+rank above the gateways' web threads. One run of that (725b254) on the first machine, while builds saturated three of its eight
+unclaimed CPUs: no web thread got a CPU, the binary p99 was 2.1 without and 3.2 with the web load, and the REST p99 was 67
+with a send lag of 34. Background threads take 2.5 CPUs and the web load 2.1, so the target needs all eight.
 
 A call costs a gateway about 145 µs at 2,500 a second. The profile is flat: system calls are 19%, TLS 9%, and parsing and
 formatting JSON 7%. Four settings ran side by side on 7 CPUs each; the web threads' CPUs at 5,000 calls a second, in two
