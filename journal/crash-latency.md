@@ -22,6 +22,9 @@ the crash at 20 s. It liquidates 25,600 accounts, which emits about 100 MB of ev
 Each row is one run, and the steal differs, so the time lines are better evidence for a cause than the totals. In runs 1 and 2,
 `perf` and a sampler of thread times also ran on the polling threads' CPUs.
 
+The unmodified workload on an unpatched build with the changes of run 5 then gave 8.1 ms for the crash's second, 1.1 to 1.7 ms for
+calm ones, 4.6 ms for the second of the funding payment, and a `liquidation_s` of 0.45.
+
 ## Causes
 
 1. **Slices behind the price report.** The leader allowed 6 outstanding entries while work was pending, and 64 otherwise. It learned

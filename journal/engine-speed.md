@@ -298,3 +298,9 @@ prefetching the two makers behind the one that trades, which was not measured al
 
 Not built: all state at fixed offsets from one address, with static methods. It would remove the remaining references, about 20
 a command, and I estimate 10% for it. Queues as arrays with tombstones would save one or two of a command's 11 lines.
+
+`lucerna benchmark engine --mix exchange-core --commands 6000000`, in alternating processes beside other benchmarks, gave 2.31, 2.44
+and 1.28 million commands/s before and 3.01, 1.98 and 2.43 million after. **The target of 4 million is not met.**
+
+The determinism run on this engine was equal at all 20 comparisons through 1,000,000,177 fills, and ended in the same state digest
+(29a8d32a...) as the run on the engine before this round.
