@@ -19,7 +19,7 @@ final class ServerOptions {
         List<String> options = new ArrayList<>(
                 List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=16g"));
         if (node.kind() == Node.Kind.REGISTRY) {
-            options.addAll(List.of("-XX:+UseSerialGC", "-Xmx1g"));
+            options.addAll(List.of("-XX:+UseSerialGC", "-Xmx2g"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
             if (isCpuPlacementEnabled && CpuPlacement.PROCESSOR_COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
