@@ -60,6 +60,11 @@ In that run, with the full state, the catch-up took 33 s: 6 s to start, 12 s to 
 three operators used about 220 s of CPU for it, so on one machine the catch-up and the old cluster's p99 trade against
 each other. The replay is bound by the matching thread, at 95% of a CPU; the consensus thread is at 85%.
 
+A last run of `upgrade.toml` with the full state, on 29 CPUs with 12 s of steal, caught up in 28.4 s, which still misses the
+bound: 4 s to start, 12 s to load and 12 s to replay at 977,000/s. The gap at the handoff was 9.5 ms. Its p99 was 10 to
+20 ms before the new cluster started, so it says nothing about the upgrade's. Entries of 7 messages replayed at about
+850,000/s and entries of 50 at 1.35 million/s, so the cost for each entry is the next thing to reduce.
+
 ## A load that closed its own links
 
 The chunk after the open orders builds all books, which blocked the snapshot thread for 2 s in these runs. Reading the code
