@@ -96,3 +96,15 @@ path begins with directories, and their servers never exit cleanly.
 | --- | --- |
 | `BenchTest`'s smoke run on a share of 3 CPUs at a load average of 150 | 2 of 2 failed: the web load's 30 s to drain passed in one, and a worker exited for a reason that was not kept in the other. On 2 CPUs, 4 of 4 passed |
 | Two audit clusters on a share of 3 CPUs at a load average of 130 | Both failed: restarted operators needed over 120 s in one, and logins over 7 s in the other. The audit's servers share one scheduler group, so together they got the share of one process. On 2 CPUs one cluster passed, with upgrades |
+
+## Simulator seeds with the new fault
+
+| Seeds from | Run | Failed |
+| --- | --- | --- |
+| 700000 | 900 | 0 |
+| 710000 | 3,919 | 0 |
+| 720000, at 76b5b8d | 2,901 | 1 |
+| 730000, at 382b2d0 | 1,316 | 0 |
+
+In seed 722157 a lagging operator waited forever for a certificate that needed its own signature, and trading stopped. With
+382b2d0, which bounds that wait, the same faults pass.
