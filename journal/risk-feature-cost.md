@@ -13,9 +13,10 @@ the hourly rate. No account is liquidated in either.
 | --- | --- | --- | --- |
 | 1 | 364 ns a command | 406 ns | 18 and 39 µs |
 | 2 | 419 ns | 475 ns | 21 and 45 µs |
+| 3, often preempted | 1,067 ns | 1,210 ns | 39 and 60 µs |
 
-All repeats: 11.5 and 13.4% more time, on cores shared with other jobs. **By engine time the 10% is missed.** The median batch
-takes the same time or 4% more, so the cost is in the slices. Scans and funding were not measured apart. Not tried: a tight loop that skips
+That is 11.5, 13.4 and 13.4% more time, on cores shared with other jobs. **By engine time the 10% is missed.** The median batch
+takes 0 to 5% more, so the cost is in the slices. Scans and funding were not measured apart. Not tried: a tight loop that skips
 accounts with safe bounds. The scan now visits each account twice, once to prefetch.
 
 ## Latency
