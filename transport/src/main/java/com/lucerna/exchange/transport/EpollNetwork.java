@@ -39,7 +39,7 @@ public final class EpollNetwork implements Network {
 
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
     private static final PortRedirects PORT_REDIRECTS = PortRedirects.loadForThisProcess();
-    private static final int MAX_TASKS_PER_POLL = 16;
+    private static final int TASKS_PER_POLL = 16;
 
     private record Timer(long deadlineNs, Runnable action) {}
 
@@ -188,8 +188,10 @@ public final class EpollNetwork implements Network {
     }
 
     private int runTasks() {
+        // A saturated thread polls seldom, so its handshakes need a share of each poll instead of a fixed number.
+        int maxTaskCount = Math.max(TASKS_PER_POLL, scheduled.size());
         int taskCount = 0;
-        for (Runnable task; taskCount < MAX_TASKS_PER_POLL && !isClosed && (task = tasks.poll()) != null; taskCount++) {
+        for (Runnable task; taskCount < maxTaskCount && !isClosed && (task = tasks.poll()) != null; taskCount++) {
             task.run();
         }
         return taskCount;
@@ -197,7 +199,7 @@ public final class EpollNetwork implements Network {
 
     private int runTimers() {
         int timerCount = 0;
-        for (; timerCount < MAX_TASKS_PER_POLL && !isClosed; timerCount++) {
+        for (; timerCount < TASKS_PER_POLL && !isClosed; timerCount++) {
             Timer timer = timers.peek();
             if (timer == null || timer.deadlineNs() - System.nanoTime() > 0) {
                 break;
