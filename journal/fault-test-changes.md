@@ -62,3 +62,26 @@ on. Its verdicts are model-labelled. None hides lost data or a wrong answer.
 | Simulator: the fault `CLUSTER_CPU_STARVATION` and `StarvationTest` | Additive. Each seed's mixed faults differ from before |
 | Web load: an unknown outcome is repeated, and the order of a repeated call is not checked | The run is checked where it was reported as unchecked |
 | `WebClient` repeats a read that is refused with -1008 | A slow login no longer fails a web test |
+
+## The third check
+
+Another model, which wrote none of them, read every changed test since a0648bb, those above among them. No test was deleted.
+Its verdicts are model-labelled. None of the changes hides lost data or a wrong answer.
+
+| Change | Verdict |
+| --- | --- |
+| The process tests' blocking calls wait and resubmit | **Weaker** on latency and refusals, which they asserted by accident. As strict on outcomes: `GatewayLifecycleTest` compares the open orders with the acknowledged ones, so a resubmission that executed twice would fail it. That a rolling restart refuses nothing is now asserted only in the simulator, with a stricter limit |
+| The process tests' JVM options | **Weaker**: no second-tier compiler and no ZGC, except for one restarted leader, two operators of `LiquidationDeterminismTest` (the compiler only) and the acceptance tests. The audit has the same gap |
+| `WebClient` repeats a refused read; the CCXT scenarios wait for each login | Looser only on the time of a login. Status 503 is code -1008 alone, and every expected value and error code stays |
+| The CCXT retry goes to both gateways; `KeyRunbookTest` checks a revocation; `MerkleTreeTest` has sizes around the stored levels; the bound `worst_second_p99_ms` | Stricter |
+| `BackupRunbookTest`, `TradingExchange`, `SnapshotRecoveryTest`, `OutageRunbookTest`, `KeyRunbookTest`'s announcement | As strict. The divergent fill's result is now awaited |
+| `LiquidationDeterminismTest` | As strict: its options follow the pom's, so the three collectors and both compilers still apply |
+| `ModuleDependencyTest` moves `transport` before `telemetry` | As strict: `engine` and `consensus` are now barred from it by name |
+| `CpuDemandTrackerTest`, `CpuPlacementTest`, `CpuChooserTest` | They follow a changed policy, with exact values. No fault test |
+| `ExchangeClientTest` expects `IncompleteBatch` for a partly executed batch | A wrong test, replaced by a stricter one: it had required a refusal there |
+| Ports that stay bound; new signatures in `IndexesTest`, `RegistryRoutesTest` and `RequestFuzzTest` | The same assertions |
+| Audit: 100 ms on every machine | Stricter. The audit's 200 faults in `docs/guarantees.md` predate it |
+| Audit: a login is repeated after `UNAVAILABLE`, within the guard's timeout | As strict. The replayed login has an unused connection number, so only its challenge can reject it |
+| Audit: a body limit of 65 MiB | As strict: it follows the server's limit |
+| Simulator: `CLUSTER_CPU_STARVATION` | Additive. With no starvation it draws no random number, so scripts keep their schedules; seeds that draw faults change |
+| Web load: repeats | Stricter overall, since such a run was unchecked. A repeated cancellation accepts "unknown order", and -1021 counts as a refusal |

@@ -83,3 +83,36 @@ It found nothing in these:
   of uncommitted batches.
 - The observer key, which has no scope although its account id is the insurance fund's, and a crash at each step of a
   master secret rotation.
+
+## The third review
+
+Another model read the changes from a0648bb to c58a1a7. The findings are model-labelled. None loses acknowledged data.
+
+| Finding | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| Each save of the leader renewed a lagging operator's wait for a certificate | If the certificate needed that operator and saves were under 10 s apart, it never loaded a state: no checkpoint, no withdrawal and no pruning. In the simulator, with 2 s and 8 s epochs, it still waited after 90 s | Only the awaited save renews the wait, which has a limit and never resumes. The same runs now catch up within 20 s | `CatchUpTargetTest` |
+| `executeBatch` threw `Refused` when a part of the batch had executed | A gateway admits cancellations and reduce-only orders apart from other orders. A caller who sent the batch again, as documented, would execute that part twice | `IncompleteBatch`, with each command's outcome | `ExchangeClientTest` |
+| Three limits in `docs/guarantees.md` no longer existed, and the growing election timeout was missing | | Rewritten | |
+| The registry holds each large upload in its heap, with no limit in total | With 2^22 leaves and 1 GiB, 3 and 5 concurrent uploads passed, the 5 in up to 37 s on busy cores. 10 stopped the process with an `OutOfMemoryError` | A heap of 2 GiB. There is still no limit in total | None; the 10 uploads were not repeated |
+
+Limits of the earlier reviews:
+
+| Limit | State |
+| --- | --- |
+| A checkpoint with over a million withdrawing accounts, under "Not fixed" | Closed: `RegistryServerTest` registers and pays one in which all 2^22 account ids have withdrawn |
+| Status ports without a limit by address; one address that fills the handshake queue | Closed, and moved to "Fixed later" |
+
+It found nothing in these:
+
+- The election timeout. No safety rule depends on it, and only delays that have ended raise it.
+- Resubmission. It needs a refusal or `EXPIRED` for every command, and an unknown outcome is never repeated.
+- Drafts. A state is installed only from a certified manifest whose hashes equal those of the decoded chunks, and the file is
+  synced before it counts as a snapshot. The leader withholds no entry from a voter.
+- The packed leaves and the partly stored Merkle tree; the root is checked in the transaction that registers it.
+- Revocation. The list's signature is verified, and every server and SDK trust manager applies it.
+- The idle loop's wake-up, which is unchanged; only its timeout grows.
+- The engine's prefetching stores, which write a zero that is already there; its output buffer, from which no encoder is kept
+  across messages; and the copy threshold of each table. `SliceCounter` only delays a batch while others are outstanding.
+- 1,200 simulator seeds from 920000 at 382b2d0, with 13,487 faults and 789 upgrades, and 1,159 from 910000 at 4c0f6ed.
+
+CPU placement and the load generator were not read closely.
