@@ -81,19 +81,23 @@ final class OrderInventory {
 
     /** Removes the orders of a list that {@code filter} does not keep. Those that stay lose their order of recency. */
     void filterOrders(int listIndex, OrderFilter filter) {
-        OrderList list = lists[listIndex];
-        if (list == null) {
-            return;
+        OrderList list = detachList(listIndex);
+        if (list != null) {
+            list.drainOrders((orderId, terms) -> {
+                if (filter.shouldKeep(orderId, terms)) {
+                    addOrder(listIndex, orderId, terms);
+                }
+            });
         }
+    }
+
+    /** Removes all orders of a list in constant time, and returns them. */
+    @Nullable
+    OrderList detachList(int listIndex) {
+        OrderList list = lists[listIndex];
         lists[listIndex] = null;
         changeCount(listIndex, -counts[listIndex]);
-        var order = new Request();
-        for (int index = list.getCount() - 1; index >= 0; index--) {
-            list.takeOrder(index, order);
-            if (filter.shouldKeep(order.orderId, order.oldTerms)) {
-                addOrder(listIndex, order.orderId, order.oldTerms);
-            }
-        }
+        return list;
     }
 
     private boolean finishTake(int listIndex, Request request) {

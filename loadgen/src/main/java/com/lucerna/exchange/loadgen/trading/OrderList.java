@@ -3,6 +3,7 @@ package com.lucerna.exchange.loadgen.trading;
 import com.lucerna.exchange.checker.OrderTerms;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,15 @@ final class OrderList {
             getHeap(true).takeOrder(heapIndex, request);
         } else {
             getHeap(false).takeOrder(heapIndex - getHeapCount(bids), request);
+        }
+    }
+
+    /** Removes every order, and passes its id and terms to {@code consumer}. */
+    void drainOrders(LongLongConsumer consumer) {
+        var order = new Request();
+        for (int index = getCount() - 1; index >= 0; index--) {
+            takeOrder(index, order);
+            consumer.accept(order.orderId, order.oldTerms);
         }
     }
 

@@ -131,7 +131,19 @@ public final class Trader {
 
     /** Records that a mass cancel has closed the orders of a market. */
     public void closeOrders(int marketIndex) {
-        filterOrders(marketIndex, (_, _) -> false);
+        closeList(marketIndex);
+        if (marketIndex == context.deepQueueMarketIndex) {
+            closeList(inventory.getDeepQueueListIndex());
+        }
+    }
+
+    /** The ledger follows in a duty cycle of its own, so that a mass cancel does not stall the thread's other traders. */
+    private void closeList(int listIndex) {
+        OrderList list = inventory.detachList(listIndex);
+        if (list != null) {
+            int marketIndex = getMarketIndex(listIndex);
+            context.thread.scheduleAfter(0, () -> list.drainOrders((orderId, _) -> closeOrder(marketIndex, orderId)));
+        }
     }
 
     /**
