@@ -182,3 +182,48 @@ collected. The reference flow adds 1,700 resting orders a second at first, so a 
 ### Merge time
 
 Seconds are now merged in parallel. 84 results of 755 s take 5 s. The gain was not measured apart, nor with 960 results.
+
+## Third attempt: power losses on the later build
+
+Since c6ed520 the CPU placement, the election timeout, the idle loops, the certificates, the catch-up of an empty operator
+and the engine had changed. Blue had 8 cores, because placement is off below that, and green had 4. Snapshots shared the
+log's volume, so that a power loss dropped their unsynced writes too. Green's files were written beforehand with
+`DeploymentBuilder.addGeneration`, so `upgrade start` did not run. Both runs together took 33 core-hours.
+
+### 23 machines (dccb417)
+
+Every check passed, and no operator logged an error.
+
+| Figure | c0b2c9d, 4-core operators | dccb417, 8-core operators |
+| --- | --- | --- |
+| p50 / p99 / p99.9 outside faults | 20 / 75 / 127 ms | 15 / 63 / 143 ms |
+| Echo p50 / p99 | 10 / 39 ms | 12 / 47 ms |
+| Power loss of all operators | Refusals for 27 s | Gap 12.5 s |
+| 3% packet loss | p99 221 ms; one leader change in 36 s, gap 144 ms | p99 155 ms in the first 40 s; two changes in 56 s, gap 189 ms |
+
+The machines and their cores differ, so no gain can be attributed to a change. On green the p99 was 87 ms and the echo's
+92 ms: one gateway lost 1.8 of its 4 cores to steal, and the busy sessions had left it.
+
+- **Empty follower.** Launched at 216.6 s and started at 218.8 s. The leader ended the epoch 0.2 s later, and the follower
+  loaded all 433 chunks from the draft and fetched none. It voted at 227.8 s and had caught up at 229.3 s. The two other
+  operators also saved the next checkpoint faster than usual (11 s instead of 21 s), after it had caught up; not traced.
+- **Election timeout.** A reset starts the election at once, so the two power losses of a leader (135 and 138 ms) say
+  nothing about the timeout. It stayed at 100 ms on both peers. Under 3% loss it rose on one follower only, once, and did not
+  prevent the leader changes: TCP's retransmission stalls were apparently rarer than three in 2 s.
+- **A mistake.** A silent power loss of the leader was meant to follow the packet loss. The leader changed 4 s before, so it
+  hit a follower. The second leader change came as the partition and the loss were removed.
+- **Gateway's power loss: 98,000 messages refused,** against 15 on 103 machines. The first guess was that sessions waited
+  for the gateway's restart, but the refusals ended 2 s before it listened again. About 8,500 a second, nearly all, came
+  from one worker, whose only load thread was already saturated (p50 102 ms before the fault, 188 ms during it).
+  `EpollNetwork` completes at most 16 handshake steps in a poll, however long the poll takes. At an assumed 100 ms a poll
+  and two steps a session, an estimated 800 sessions need 10 s; they took 12 s. That is inferred from the code, and was not profiled.
+  Since c58a1a7 the limit grows with the poll's other work. Neither run has that change.
+
+### 20 machines (61b2b9c)
+
+This run was to measure the silent power loss, and to repeat the gateway's with unsaturated workers. Faults were applied one
+command at a time, and the first came 130 s late, so only one silent power loss fell within the load: gap 141 ms, no
+refusal, caught up 14 s after the launch. Every check passed. A schedule fixed in advance would have been better.
+
+With 4 cores and 2 threads a worker, the send lag's p99 fell from 19 ms to 1.5 ms and the p99 from 63 ms to 38 ms. The
+operators had less steal too, so the two causes are not separated. The p99 of the later phases was 28-32 ms.
