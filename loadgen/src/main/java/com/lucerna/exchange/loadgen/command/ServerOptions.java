@@ -35,7 +35,7 @@ final class ServerOptions {
     @Option(names = "--settings", paramLabel = "FILE", description = "The servers' settings.toml.")
     private @Nullable Path settingsFile;
 
-    @Option(names = "--gateways", paramLabel = "COUNT", description = "Default: one for 13,000 sessions, at least 2.")
+    @Option(names = "--gateways", paramLabel = "COUNT", description = "Default: one for 13,500 sessions, at least 2.")
     private @Nullable Integer gatewayCount;
 
     @Option(
@@ -47,7 +47,7 @@ final class ServerOptions {
     @Option(
             names = "--workers",
             paramLabel = "COUNT",
-            description = "Load processes. Default: one for 13,000 sessions.")
+            description = "Load processes. Default: one for 13,500 sessions.")
     private @Nullable Integer workerCount;
 
     @Option(

@@ -11,12 +11,13 @@ import com.lucerna.exchange.protocol.Limits;
  */
 public record Topology(
         int gatewayCount, int shardCount, int workerCount, int threadCount, boolean isCpuPlacementEnabled) {
-    /** A process may hold 20,000 sockets; this leaves room for those of a failed gateway. */
-    private static final int MAX_SESSIONS_PER_PROCESS = 13_000;
+    /** A process may hold 20,000 sockets; this leaves room for logins of offline accounts and for an uneven spread. */
+    private static final int MAX_SESSIONS_PER_PROCESS = 13_500;
     /** Reads are checked across gateways. */
     private static final int MIN_GATEWAY_COUNT = 2;
 
     private static final int CORES_PER_LOAD_THREAD = 4;
+    private static final int MIN_OPERATOR_COUNT = 3;
     private static final int MESSAGES_PER_THREAD = 25_000;
     private static final int MIN_PLACEMENT_CORE_COUNT = 24;
     private static final int MIN_PLACEMENT_RATE = 100_000;
@@ -24,15 +25,23 @@ public record Topology(
     public static Topology chooseFor(Workload workload, int coreCount) {
         int sessionCount =
                 workload.population().makerCount() + workload.population().traderCount();
-        int processCount = Math.ceilDiv(sessionCount, MAX_SESSIONS_PER_PROCESS);
-        int maxThreadCount = Math.max(1, coreCount / CORES_PER_LOAD_THREAD);
+        boolean isCpuPlacementEnabled =
+                coreCount >= MIN_PLACEMENT_CORE_COUNT && workload.getPeakRate() >= MIN_PLACEMENT_RATE;
+        // A further operator polls on two CPUs, which are those of one load thread and one shard.
+        int displacedCount =
+                isCpuPlacementEnabled ? Math.max(0, workload.cluster().operatorCount() - MIN_OPERATOR_COUNT) : 0;
+        int maxThreadCount = Math.max(1, coreCount / CORES_PER_LOAD_THREAD - displacedCount);
         int threadCount = Math.clamp((long) Math.ceil(workload.getPeakRate() / MESSAGES_PER_THREAD), 1, maxThreadCount);
+        int processCount = Math.ceilDiv(sessionCount, MAX_SESSIONS_PER_PROCESS);
+        if (threadCount % (processCount + 1) < threadCount % processCount) {
+            processCount++;
+        }
         int gatewayCount = Math.max(MIN_GATEWAY_COUNT, processCount);
         return new Topology(
                 gatewayCount,
                 Math.clamp(threadCount / gatewayCount, 1, Limits.MAX_SHARDS_PER_GATEWAY),
                 processCount,
                 Math.max(1, threadCount / processCount),
-                coreCount >= MIN_PLACEMENT_CORE_COUNT && workload.getPeakRate() >= MIN_PLACEMENT_RATE);
+                isCpuPlacementEnabled);
     }
 }
