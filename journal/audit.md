@@ -116,3 +116,16 @@ All runs were without `--timing`, with their files in memory.
 The repeat had lighter settings than the failed run, so it does not show that the first failure is gone under that load.
 
 `lucerna simulate --seed 9000000 --count 4000 --threads 6` at bccb8e7 was stopped after 2,898 seeds, of which none failed.
+
+## The audit after the third round
+
+At a001001, the last change of the code, on 32 otherwise idle cores: 200 faults on 8 clusters in 403 s, 1,500,517
+acknowledgments and no violation, at the first attempt. It ran at 1,000 requests a second and a 100 ms election timeout, the
+settings under which the second round's first run had failed beside a build.
+
+The handoff matrix with `--timing`, on 8 clusters, then failed P9 once: 1,181 ms when blue's leader was killed at green's
+report. Its log shows 300 ms from `SEAL` on blue to `SEAL` on all of green, 280 ms more until the kill, 250 ms for the election
+and 310 ms from there to the gateways' switch. Undisturbed handoffs took 136 to 464 ms in that run, against 31 ms with 3
+clusters, where the same case took 251 ms. I took the cause to be the 90 JVMs on 32 cores, and changed neither the system nor
+the test; the 8-cluster run was not repeated. The snapshots of the handoff epoch are saved during these steps and compete with
+them. Holding them back until `COMMIT` was not tried.

@@ -138,3 +138,9 @@ web p99 of 35, 14 and 24 ms against 17, 21 and 23. It was not adopted.
 
 Two other designs were not built. Web threads that share one polling CPU would depend on `sched_yield` across sessions.
 Running the web API on a shard's thread would put over 100 µs a call on the order path.
+
+## Five operators on one machine
+
+With eight shards and eight load threads, five operators asked for 28 of 32 CPUs. The p99 on 4 million orders was 31 ms, with
+a send lag of 22 ms. A local run now has one shard and one load thread fewer for each operator beyond three. The p99 was then
+7.5 ms, with a send lag of 2.7 ms and a third of a CPU of steal (one run each). Five logs share the disk.

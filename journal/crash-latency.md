@@ -44,3 +44,16 @@ and nothing else.
 
 Wrong guess: I expected the engine's speed to decide. It was 57 to 100% busy in the passing run too; what mattered was how much of its
 work stood in front of a request.
+
+## On an idle machine, with the default topology
+
+Three alternating pairs, 725b254 against db708d8, which adds the changes of run 4. The worst second's p99 was 5.2, 8.6 and
+20 ms against 4.9, 6.3 and 9.8; in each series the order is that of the steal (6 to 11 s, and up to 247 s). The 20 ms run
+also reported only 17,368 liquidated accounts and a `liquidation_s` of 42, with the feeds 850 ms behind. The monitor had
+probably missed events; that was not traced.
+
+## The million cancels
+
+Their second had a p99 of 36 ms and a gap of 20 ms. The load threads forgot a million orders in the callbacks of 40 results.
+They now detach the lists at once, and record the closures one list in a duty cycle. That second then had 11.6 ms in a
+run with 0.6 CPU of steal, and 9.2 ms in one without; the gap was 6 ms in both.

@@ -150,3 +150,10 @@ tenth of that.
 
 Estimated from traces and not built: a second order-port thread would save about 80 µs of a burst's 1,400, for one more
 CPU.
+
+### Result
+
+Three full reference runs alternating with `baseline` (ca73ead): p99 2.02, 1.35 and 1.47 ms against 7.84, 3.98 and 2.51. The
+engine's fourth round lies between this and the second round's 1.69 to 1.93 ms, but so does a change of host, so the gain
+over that round is not established. `upgrade.toml`, once, with 52 s of steal: gap 40 ms and a catch-up of 929,000/s, against 38 ms
+and 1,064,000/s before. Still not measured: the cost of verification by itself, and a cluster with 20 GB of state.

@@ -135,3 +135,11 @@ start broke the checker's comparison with the feed, which starts later, and were
 A subscriber with over 64 KiB queued skips snapshots. The count included frames that had not been flushed yet, and all of a
 subscriber's markets are due together, so with more than about ten markets of 200 levels the rest were skipped. Found while
 sizing the in-memory links; `FeedTest` failed before the fix.
+
+## The default topology on an idle machine
+
+Six runs of 725b254 and db708d8, with the web load in every second phase. The web p99 was 4.8 to 6.0 ms in five of them and
+8.9 ms in one with heavy steal, against 1.9 to 2.5 ms for the binary protocol, so the limit of 2 ms more was missed in all.
+The binary p99 moved by -13 to +15%. The generator's lag was 0.3 to 0.7 ms, so the rest is probably the web threads, which wait for
+the six CPUs that 25 polling threads and the disk leave. The one earlier run that met the line had three gateways and three
+workers, and so a CPU for each web thread.
