@@ -8,30 +8,31 @@
   <description>A replicated perpetual-futures exchange</description>
 
   <modules>
-    <module>fuzzing</module>
-    <module>protocol</module>
-    <module>config</module>
-    <module>telemetry</module>
-    <module>engine</module>
-    <module>consensus</module>
-    <module>checkpoint</module>
-    <module>settlement</module>
-    <module>storage</module>
-    <module>transport</module>
-    <module>client</module>
-    <module>registry</module>
-    <module>operator</module>
-    <module>gateway</module>
-    <module>webapi</module>
-    <module>launcher</module>
-    <module>console</module>
-    <module>reference</module>
-    <module>checker</module>
-    <module>simulator</module>
-    <module>loadgen</module>
-    <module>benchmarks</module>
-    <module>examples/market-maker</module>
-    <module>cli</module>
+    <module>libraries/protocol</module>
+    <module>libraries/config</module>
+    <module>libraries/transport</module>
+    <module>libraries/telemetry</module>
+    <module>libraries/settlement</module>
+    <module>core/engine</module>
+    <module>core/consensus</module>
+    <module>core/checkpoint</module>
+    <module>core/storage</module>
+    <module>servers/registry</module>
+    <module>servers/operator</module>
+    <module>servers/gateway</module>
+    <module>servers/webapi</module>
+    <module>servers/console</module>
+    <module>clients/sdk</module>
+    <module>clients/launcher</module>
+    <module>clients/cli</module>
+    <module>clients/examples/market-maker</module>
+    <module>testing/support</module>
+    <module>testing/reference</module>
+    <module>testing/checker</module>
+    <module>testing/simulator</module>
+    <module>testing/system-tests</module>
+    <module>bench/loadgen</module>
+    <module>bench/engine</module>
   </modules>
 
   <properties>
@@ -55,7 +56,7 @@
       <dependency><groupId>org.xerial</groupId><artifactId>sqlite-jdbc</artifactId><version>3.54.1.0</version></dependency>
       <dependency><groupId>software.amazon.cryptools</groupId><artifactId>AmazonCorrettoCryptoProvider</artifactId><version>2.5.0</version><classifier>linux-x86_64</classifier></dependency>
       <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId><version>1.5.1</version><scope>test</scope></dependency>
-      <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-fuzzing</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+      <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-test-support</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId><version>1.9.3</version><scope>test</scope></dependency>
     </dependencies>
   </dependencyManagement>

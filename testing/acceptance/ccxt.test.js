@@ -1,0 +1,28 @@
+// Node reads NODE_EXTRA_CA_CERTS only when it starts, so the scenarios run in a child, after the authority exists.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Deployment, ROOT, createTemporaryDirectory } from "./deployment.js";
+
+test("CCXT trades through the web API", async (context) => {
+  const deployment = new Deployment(createTemporaryDirectory());
+  await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet");
+  context.after(() => deployment.close());
+  const env = {
+    ...process.env,
+    NODE_TEST_CONTEXT: undefined,
+    LUCERNA_DIR: deployment.directory,
+    NODE_EXTRA_CA_CERTS: join(deployment.directory, "ca.pem"),
+  };
+  const child = spawn(
+    process.execPath,
+    ["--test", "--test-force-exit", "--test-reporter=spec", join(ROOT, "testing/acceptance", "ccxt-scenarios.js")],
+    {
+      env,
+      stdio: ["ignore", 2, 2],
+    },
+  );
+  assert.deepEqual(await once(child, "exit"), [0, null]);
+});

@@ -1,0 +1,96 @@
+package com.lucerna.exchange.system.cluster;
+
+import static com.lucerna.exchange.system.cluster.TestExchange.MARKET_ID;
+import static com.lucerna.exchange.system.cluster.TestExchange.PRICE_TICKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.example.MarketMaker;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The runbooks for lost servers and disks, the alert rules, and the command-line example. */
+final class OutageRunbookTest extends RunbookFixture {
+    @Test
+    void lostServersAndDisksLoseNoOrder() throws Exception {
+        try (var trader = new RecordingTrader(exchange.start().connectNewTrader())) {
+            trader.waitForAcceptance();
+            cluster.killNode(cluster.waitForLeader());
+            assertThat(runbooks.runBlock("Leader lost", 0)).contains("LEADER").doesNotContain("UNREACHABLE");
+
+            Node follower = exchange.listFollowers(cluster.waitForLeader()).getFirst();
+            cluster.killNode(follower);
+            runbooks.setVariable("NODE", follower.getName()).runBlock("Disk lost", 0);
+
+            long epoch = registry.getStatus().latestEpoch();
+            cluster.killNode(Node.REGISTRY);
+            trader.waitForAcceptance();
+            runbooks.runBlock("Registry down", 0);
+            waitForCheckpoint(epoch + 2);
+
+            assertThat(runbooks.runBlock("Disk full", 0)).contains("epochs last 2 s");
+            trader.waitForAcceptance();
+            trader.checkPromises();
+        }
+    }
+
+    @Test
+    void tradingReopensAfterTheMajorityReturnsAndClosesOnAStaleIndex() throws Exception {
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            MarketMaker.replaceQuotes(trader, MARKET_ID);
+            List<OrderState> quotes = trader.getOpenOrders(MARKET_ID);
+            assertThat(quotes).extracting(OrderState::priceTicks).containsExactly(PRICE_TICKS - 50, PRICE_TICKS + 50);
+            trader.execute(new Commands().setDeadManSwitch(MARKET_ID, 0));
+            exchange.listFollowers(cluster.waitForLeader()).forEach(cluster::killNode);
+            runbooks.runBlock("Majority lost", 0);
+            assertThat(trader.getOpenOrders(MARKET_ID)).isEqualTo(quotes);
+            assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.OK);
+
+            runbooks.runBlock("Index stale", 0);
+            assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.MARKET_MODE);
+        }
+    }
+
+    @Test
+    void commandLineExampleTrades() throws Exception {
+        String output = new DocumentedCommands(
+                        "clients.md", directory, exchange.getDeployment().directory())
+                .runBlock("Command line", 0);
+
+        assertThat(output).contains("FILLED filled=0.500", "withdrew 100").containsPattern("ask +100.50 +1.500");
+    }
+
+    @Test
+    void alertRulesNameExistingMetricsAndRunbooks() throws IOException {
+        exchange.start();
+        String metrics = cluster.listNodes().stream()
+                .map(node -> Waits.waitForValue(
+                        "the metrics of " + node.getName(),
+                        TestExchange.TIMEOUT,
+                        () -> cluster.getStatusClient().requestMetrics(node).join()))
+                .collect(Collectors.joining());
+        String rules = Files.readString(Path.of("../../deploy/prometheus/alerts.yml"));
+        String headings = Files.readString(Path.of("../../docs/runbooks.md"))
+                .toLowerCase(Locale.ROOT)
+                .replace(' ', '-');
+
+        assertThat(Pattern.compile("lucerna_\\w+").matcher(rules).results())
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name.group() + " "));
+        assertThat(Pattern.compile("runbooks.md#(\\S+)").matcher(rules).results())
+                .isNotEmpty()
+                .allSatisfy(anchor -> assertThat(headings).contains("##-" + anchor.group(1) + "\n"));
+    }
+}

@@ -1,0 +1,197 @@
+package com.lucerna.exchange.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.Side;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The order and the limits of web calls. The acceptance tests cover the calls themselves, through CCXT. */
+@Timeout(120)
+final class WebApiTest {
+    private static final int MAX_CONNECTIONS = 6;
+
+    private static TestExchange exchange;
+    private static int lastAddress = 1;
+
+    private WebClient first;
+    private WebClient second;
+
+    @BeforeAll
+    static void startExchange(@TempDir Path directory) throws IOException {
+        exchange = new TestExchange(directory, 600_000);
+        Files.writeString(
+                exchange.getDeployment().getSettingsFile(),
+                "[web]\nmax_connections = " + MAX_CONNECTIONS
+                        + "\nmax_streams = 3\nanonymous_calls_per_second = 100\n");
+        exchange.start();
+    }
+
+    @AfterAll
+    static void stopExchange() {
+        exchange.close();
+    }
+
+    @BeforeEach
+    void createClients() throws IOException {
+        first = new WebClient(exchange.getDeployment(), "127.0.0." + ++lastAddress);
+        second = new WebClient(exchange.getDeployment(), "127.0.0." + ++lastAddress);
+    }
+
+    @AfterEach
+    void closeClients() {
+        first.close();
+        second.close();
+    }
+
+    @Test
+    void executesCallsInOrderWhileTheKeyLogsIn() throws Exception {
+        ApiKey key = createKey();
+        WebClient.Stream stream = first.openStream();
+        for (int id = 0; id < 50; id++) {
+            stream.sendCall(
+                    id,
+                    "order.place",
+                    WebClient.signParameters(
+                            key,
+                            Map.of(
+                                    "symbol",
+                                    "TEST-USD",
+                                    "side",
+                                    "BUY",
+                                    "type",
+                                    "LIMIT",
+                                    "price",
+                                    "999",
+                                    "quantity",
+                                    "0.001",
+                                    "newClientOrderId",
+                                    "order-" + id)));
+        }
+
+        Map<Integer, Long> orderIds = new TreeMap<>();
+        for (int count = 0; count < 50; count++) {
+            JsonNode reply = stream.takeReply();
+            // A slow machine may refuse the first calls, which then have no effect.
+            if (reply.path("status").asInt() != 503) {
+                orderIds.put(
+                        reply.path("id").asInt(),
+                        reply.get("result").get("orderId").asLong());
+            }
+        }
+        assertThat(List.copyOf(orderIds.values())).isNotEmpty().isSorted();
+    }
+
+    @Test
+    void limitsAnonymousCallsByAddressAndNotSignedOnes() throws Exception {
+        ApiKey key = createKey();
+        assertThat(first.getSigned("/fapi/v3/account", key).statusCode()).isEqualTo(200);
+        WebClient.Stream stream = first.openStream();
+        for (int id = 0; id < 200; id++) {
+            stream.sendCall(id, "depth", Map.of("symbol", "TEST-USD"));
+        }
+
+        List<Integer> statuses = new ArrayList<>();
+        while (!statuses.contains(429)) {
+            statuses.add(stream.takeReply().get("status").asInt());
+        }
+
+        assertThat(second.getPublic("/fapi/v1/depth?symbol=TEST-USD").statusCode())
+                .isEqualTo(200);
+        assertThat(first.getSigned("/fapi/v3/account", key).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void sharesStreamsBetweenAddresses() throws Exception {
+        WebClient.Stream greedy = first.openStream();
+        greedy.sendCall(1, "SUBSCRIBE", List.of("test-usd@depth", "test-usd@trade", "test-usd@markPrice"));
+        assertThat(greedy.takeReply().get("status").asInt()).isEqualTo(200);
+        greedy.sendCall(2, "SUBSCRIBE", List.of("test-usd@aggTrade"));
+        assertThat(greedy.takeReply().get("status").asInt()).isEqualTo(429);
+
+        WebClient.Stream other = second.openStream();
+        other.sendCall(1, "SUBSCRIBE", List.of("test-usd@depth"));
+
+        assertThat(other.takeReply().get("status").asInt()).isEqualTo(200);
+        assertThat(greedy.closeReason.join()).contains("max_streams");
+    }
+
+    @Test
+    void sharesConnectionsBetweenAddresses() throws Exception {
+        List<WebClient.Stream> streams = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    while (streams.size() <= MAX_CONNECTIONS) {
+                        streams.add(first.openStream());
+                    }
+                })
+                .isInstanceOf(CompletionException.class);
+
+        assertThat(second.openStream().closeReason).isNotDone();
+        assertThat(streams.getLast().closeReason).isNotDone();
+    }
+
+    @Test
+    void listsNoMoreOrdersThanItCanHoldInMemory() throws Exception {
+        ApiKey key = createKey();
+        exchange.administer(new AdminCommands().setAccount(key.keyId(), 20_000, 1_000_000));
+        try (ExchangeClient trader = exchange.connectClient(key.keyId())) {
+            var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS - 1, 1);
+            for (int frame = 0; frame < 50; frame++) {
+                var commands = new Commands();
+                IntStream.range(0, 200).forEach(_ -> commands.placeOrder(order));
+                trader.executeBatch(commands);
+            }
+            assertThat(JsonMapper.shared()
+                            .readTree(
+                                    first.getSigned("/fapi/v1/openOrders", key).body()))
+                    .hasSize(10_000);
+
+            trader.placeOrder(order);
+
+            assertThat(first.getSigned("/fapi/v1/openOrders", key).body()).contains("More than 10000 orders");
+        }
+    }
+
+    @Test
+    void refusesTheObserverKeyAndARevokedKey() throws Exception {
+        ApiKey key = createKey();
+        exchange.administer(new AdminCommands().revokeKey(key.keyId()));
+
+        for (ApiKey refusedKey :
+                List.of(key, key, DeploymentClients.deriveApiKey(exchange.getDeployment(), Limits.OBSERVER_KEY_ID))) {
+            assertThat(first.getSigned("/fapi/v3/account", refusedKey).statusCode())
+                    .isEqualTo(401);
+        }
+    }
+
+    private static ApiKey createKey() {
+        try (ExchangeClient trader = exchange.connectNewTrader()) {
+            return DeploymentClients.deriveApiKey(
+                    exchange.getDeployment(), trader.getAccount().accountId());
+        }
+    }
+}

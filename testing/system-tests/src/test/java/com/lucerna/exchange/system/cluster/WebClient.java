@@ -1,0 +1,143 @@
+package com.lucerna.exchange.system.cluster;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.protocol.ApiKey;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls the web API of the first gateway from one loopback address. */
+final class WebClient implements AutoCloseable {
+    private final HttpClient client;
+    private final URI baseUri;
+
+    /** One WebSocket connection. */
+    static final class Stream implements WebSocket.Listener {
+        final CompletableFuture<String> closeReason = new CompletableFuture<>();
+        private final BlockingQueue<JsonNode> messages = new LinkedBlockingQueue<>();
+        private final StringBuilder text = new StringBuilder();
+        private WebSocket socket;
+
+        void sendCall(int id, String method, Object parameters) {
+            socket.sendText(
+                            JsonMapper.shared()
+                                    .writeValueAsString(Map.of("id", id, "method", method, "params", parameters)),
+                            true)
+                    .join();
+        }
+
+        /** Returns the next reply to a call, and skips events. */
+        JsonNode takeReply() throws InterruptedException {
+            JsonNode message;
+            do {
+                message = messages.poll(TestExchange.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            } while (!message.has("id"));
+            return message;
+        }
+
+        @Override
+        public CompletionStage<?> onText(WebSocket webSocket, CharSequence part, boolean isLast) {
+            text.append(part);
+            if (isLast) {
+                messages.add(JsonMapper.shared().readTree(text.toString()));
+                text.setLength(0);
+            }
+            webSocket.request(1);
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket webSocket, int statusCode, String reason) {
+            closeReason.complete(reason);
+            return null;
+        }
+
+        @Override
+        public void onError(WebSocket webSocket, Throwable error) {
+            closeReason.complete(error.toString());
+        }
+    }
+
+    WebClient(Deployment deployment, String localAddress) throws IOException {
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(deployment.getAuthorityCertificateFile().toFile())
+                .build();
+        client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .localAddress(InetAddress.ofLiteral(localAddress))
+                .sslContext(tls.context())
+                .build();
+        var gateway = deployment.exchange().getGateway(0);
+        baseUri = URI.create("https://" + gateway.host() + ":" + gateway.webPort());
+    }
+
+    HttpResponse<String> getPublic(String path) throws IOException, InterruptedException {
+        return sendUntilAdmitted(() -> HttpRequest.newBuilder(baseUri.resolve(path)));
+    }
+
+    HttpResponse<String> getSigned(String path, ApiKey key) throws IOException, InterruptedException {
+        return sendUntilAdmitted(() -> HttpRequest.newBuilder(
+                        baseUri.resolve(path + "?" + formatQuery(signParameters(key, Map.of()))))
+                .header("X-MBX-APIKEY", key.computeWebKey()));
+    }
+
+    /** Repeats a refused read: a slow machine can take longer for a login than a call waits for it. */
+    private HttpResponse<String> sendUntilAdmitted(Supplier<HttpRequest.Builder> requestFactory)
+            throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + TestExchange.TIMEOUT.toNanos();
+        HttpResponse<String> response;
+        do {
+            response = client.send(requestFactory.get().build(), HttpResponse.BodyHandlers.ofString());
+        } while (response.statusCode() == 503 && System.nanoTime() - deadlineNs < 0);
+        return response;
+    }
+
+    Stream openStream() {
+        var stream = new Stream();
+        stream.socket = client.newWebSocketBuilder()
+                .buildAsync(URI.create("wss://" + baseUri.getAuthority() + "/ws"), stream)
+                .join();
+        return stream;
+    }
+
+    static Map<String, String> signParameters(ApiKey key, Map<String, String> parameters) {
+        Map<String, String> signed = new TreeMap<>(parameters);
+        signed.put("apiKey", key.computeWebKey());
+        signed.put("timestamp", Long.toString(System.currentTimeMillis()));
+        signed.put(
+                "signature",
+                HexFormat.of().formatHex(key.sign(formatQuery(signed).getBytes(StandardCharsets.UTF_8))));
+        return signed;
+    }
+
+    private static String formatQuery(Map<String, String> parameters) {
+        return parameters.entrySet().stream().map(Object::toString).collect(Collectors.joining("&"));
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+}
