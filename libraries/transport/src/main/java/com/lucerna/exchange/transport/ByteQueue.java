@@ -81,12 +81,15 @@ final class ByteQueue {
         writeOffset += Integer.BYTES + length;
     }
 
+    void appendBytes(DirectBuffer source, int offset, int length) {
+        reserve(length);
+        buffer.putBytes(writeOffset, source, offset, length);
+        writeOffset += length;
+    }
+
     /** Appends all bytes of {@code source} and empties it. */
     void moveFrom(ByteQueue source) {
-        int length = source.getSize();
-        reserve(length);
-        buffer.putBytes(writeOffset, source.buffer, source.readOffset, length);
-        writeOffset += length;
+        appendBytes(source.buffer, source.readOffset, source.getSize());
         source.clear();
     }
 

@@ -54,8 +54,18 @@ public final class InProcessNetwork implements Network {
     public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {
         sockets.listen(address, kind, listener);
         if (kind == LinkKind.CLIENT) {
-            clientListener = listener;
+            listenInProcess(listener);
         }
+    }
+
+    @Override
+    public void listenInProcess(LinkListener listener) {
+        clientListener = listener;
+    }
+
+    @Override
+    public Network getSocketNetwork() {
+        return sockets;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.transport;
 
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,26 @@ import org.jspecify.annotations.Nullable;
 public interface Link {
     /** Copies one frame's payload into the output buffer. Does nothing unless the link is open. */
     void send(DirectBuffer buffer, int offset, int length);
+
+    /** Copies whole frames, each with its length as on the wire, into the output buffer. */
+    default void sendFrames(DirectBuffer buffer, int offset, int length) {
+        for (int frameOffset = offset; frameOffset < offset + length; ) {
+            int payloadLength = buffer.getInt(frameOffset, ByteOrder.LITTLE_ENDIAN);
+            send(buffer, frameOffset + Integer.BYTES, payloadLength);
+            frameOffset += Integer.BYTES + payloadLength;
+        }
+    }
+
+    /**
+     * Moves the connection, with its attachment and undelivered input, to another thread of this process. {@code
+     * targetListener} gets {@code onOpen} from {@code target} with the link that continues it. The present listener gets no
+     * further event, and must not use this link again.
+     *
+     * @return false, with no effect, if this link cannot move to {@code target}
+     */
+    default boolean transferTo(Network target, LinkListener targetListener) {
+        return false;
+    }
 
     /** Writes all frames sent since the last flush with as few system calls as possible. Free if there are none. */
     void flush();

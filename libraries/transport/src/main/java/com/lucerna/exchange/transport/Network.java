@@ -16,6 +16,14 @@ public interface Network extends AutoCloseable {
      */
     Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener);
 
+    /** Returns the network that owns this one's sockets, which differs from it only for a decorator. */
+    default Network getSocketNetwork() {
+        return this;
+    }
+
+    /** Accepts only the {@link LinkKind#CLIENT} connections that threads of this process make through memory, if any. */
+    default void listenInProcess(LinkListener listener) {}
+
     /** Delivers waiting events without blocking, and returns their count. */
     int poll();
 

@@ -30,6 +30,8 @@ final class TlsLink extends Selectable implements Link {
         CONNECTING,
         HANDSHAKING,
         OPEN,
+        /** The socket is still to be passed to {@link #successor}. */
+        TRANSFERRING,
         /** The socket is still to be released and {@code onClose} to be delivered. */
         CLOSING,
         CLOSED
@@ -52,6 +54,7 @@ final class TlsLink extends Selectable implements Link {
     private @Nullable TlsRecordLayer records;
     private PeerIdentity peer = PeerIdentity.ANONYMOUS;
     private @Nullable Object attachment;
+    private @Nullable TlsLink successor;
     private @Nullable ByteQueue undeliveredInput;
     private @Nullable ByteQueue output;
     private boolean isReadEnabled = true;
@@ -95,16 +98,75 @@ final class TlsLink extends Selectable implements Link {
 
     @Override
     public void send(DirectBuffer buffer, int offset, int length) {
+        ByteQueue queue = acquireOutput();
+        if (queue != null) {
+            queue.appendFrame(buffer, offset, length);
+        }
+    }
+
+    @Override
+    public void sendFrames(DirectBuffer buffer, int offset, int length) {
+        ByteQueue queue = acquireOutput();
+        if (queue != null) {
+            queue.appendBytes(buffer, offset, length);
+        }
+    }
+
+    /** Returns the output queue, or null if the link accepts no more output. */
+    private @Nullable ByteQueue acquireOutput() {
         if (state != State.OPEN || hasWriteFailed) {
-            return;
+            return null;
         }
         if (output == null) {
             output = buffers.acquireQueue();
         } else if (output.getSize() > MAX_QUEUED_BYTES) {
             beginClose("the peer does not read: queuedBytes=" + output.getSize());
-            return;
+            return null;
         }
-        output.appendFrame(buffer, offset, length);
+        return output;
+    }
+
+    @Override
+    public boolean transferTo(Network target, LinkListener targetListener) {
+        if (state != State.OPEN || !(target.getSocketNetwork() instanceof EpollNetwork targetNetwork)) {
+            return false;
+        }
+        successor = new TlsLink(targetNetwork, kind, targetListener, isServer);
+        // The caller may be inside the delivery of a frame, which still uses the input queue.
+        state = State.TRANSFERRING;
+        schedule();
+        return true;
+    }
+
+    private void finishTransfer(TlsLink next) {
+        state = State.CLOSED;
+        Socket socket = getSocket();
+        detachSocket();
+        next.records = records;
+        next.undeliveredInput = undeliveredInput;
+        next.output = output;
+        next.peer = peer;
+        next.attachment = attachment;
+        records = null;
+        undeliveredInput = null;
+        output = null;
+        releaseResources();
+        next.network.submit(() -> next.adoptSocket(socket));
+    }
+
+    private void adoptSocket(Socket socket) {
+        attachSocket(socket);
+        requireNonNull(records).setBuffers(buffers);
+        writeOutput();
+        announceOpen();
+    }
+
+    private void announceOpen() {
+        state = State.OPEN;
+        isAnnounced = true;
+        isReadPending = true;
+        schedule();
+        listener.onOpen(this);
     }
 
     @Override
@@ -178,6 +240,7 @@ final class TlsLink extends Selectable implements Link {
             case CONNECTING -> finishConnect();
             case HANDSHAKING -> startHandshakeStep();
             case OPEN -> transferData(events);
+            case TRANSFERRING -> finishTransfer(requireNonNull(successor));
             case CLOSING -> finishClose();
             case CLOSED -> {}
         }
@@ -252,11 +315,7 @@ final class TlsLink extends Selectable implements Link {
             if (kind == LinkKind.INTERNAL) {
                 markAuthenticated();
             }
-            state = State.OPEN;
-            isAnnounced = true;
-            isReadPending = true;
-            schedule();
-            listener.onOpen(this);
+            announceOpen();
         }
     }
 
@@ -348,7 +407,7 @@ final class TlsLink extends Selectable implements Link {
     }
 
     private void beginClose(String reason) {
-        if (state != State.CLOSING && state != State.CLOSED) {
+        if (state != State.TRANSFERRING && state != State.CLOSING && state != State.CLOSED) {
             state = State.CLOSING;
             closeReason = reason;
             schedule();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class TlsRecordLayer {
     private final Socket socket;
     private final SSLEngine engine;
-    private final LinkBuffers buffers;
+    private LinkBuffers buffers;
     /** Received ciphertext that is not yet decrypted: normally the start of a record. */
     private @Nullable ByteQueue unreadCiphertext;
     /** Ciphertext that the socket did not accept. */
@@ -71,6 +71,11 @@ final class TlsRecordLayer {
         } finally {
             ciphertext.clear();
         }
+    }
+
+    /** Replaces the shared buffers with those of the thread that takes over the link. */
+    void setBuffers(LinkBuffers newBuffers) {
+        buffers = newBuffers;
     }
 
     int getUnsentBytes() {

@@ -89,6 +89,32 @@ class EpollNetworkTest {
     }
 
     @Test
+    void transfersALinkWithItsUndeliveredInputAndUnflushedOutput() {
+        Link link = openInternalLink();
+        Link original = server.links.getFirst();
+        Network target = createNetwork(AUTHORITY.issueCredentials(OPERATOR));
+        var successor = new LinkRecorder();
+        original.setAttachment("attachment");
+        server.onFrame = () -> {
+            send(original, new byte[] {9});
+            assertThat(original.transferTo(target, successor)).isTrue();
+        };
+        link.sendFrames(new UnsafeBuffer(new byte[] {1, 0, 0, 0, 1, 1, 0, 0, 0, 2}), 0, 10);
+        send(link, new byte[1 << 20]);
+        link.flush();
+        pollUntil(() -> successor.frames.size() == 2 && !client.frames.isEmpty());
+        link.close();
+        pollUntil(() -> !successor.closeReasons.isEmpty());
+
+        assertThat(server.frames).containsExactly(new byte[] {1});
+        assertThat(server.closeReasons).isEmpty();
+        assertThat(successor.frames).containsExactly(new byte[] {2}, new byte[1 << 20]);
+        assertThat(successor.links.getFirst().getAttachment()).isEqualTo("attachment");
+        assertThat(successor.links.getFirst().getPeer()).isEqualTo(GATEWAY);
+        assertThat(client.frames).containsExactly(new byte[] {9});
+    }
+
+    @Test
     void readsNoMoreThanItsLimitInOnePoll() {
         Link link = openInternalLink();
         server.links.getFirst().limitReadBytes(1_000);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
+import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -26,14 +27,15 @@ final class SimulatedLink implements Link {
     /** The frames of one flush; {@code isFinal} marks the end of the stream. */
     private record Segment(List<byte[]> frames, boolean isFinal, long arrivalNs, long sentMs) {}
 
-    private final SimulatedNetwork network;
     private final NetworkFabric fabric;
     private final Scheduler scheduler;
-    private final LinkListener listener;
+
     private final int maxSendBytes;
     private final ArrayDeque<Segment> inFlight = new ArrayDeque<>();
     private final ArrayDeque<byte[]> received = new ArrayDeque<>();
 
+    private SimulatedNetwork network;
+    private LinkListener listener;
     private List<byte[]> unflushed = new ArrayList<>();
     private long unflushedBytes;
     private long unreadBytes;
@@ -133,6 +135,18 @@ final class SimulatedLink implements Link {
         }
     }
 
+    @Override
+    public boolean transferTo(Network target, LinkListener targetListener) {
+        if (!isOpen() || !(target instanceof SimulatedNetwork targetNetwork)) {
+            return false;
+        }
+        network = targetNetwork;
+        listener = targetListener;
+        isOpenReported = false;
+        markReady();
+        return true;
+    }
+
     private void transmit(List<byte[]> frames, boolean isFinal) {
         var segment = new Segment(frames, isFinal, fabric.drawArrivalNs(), scheduler.getNowMs());
         inFlight.add(segment);
@@ -229,6 +243,10 @@ final class SimulatedLink implements Link {
             network.receiveBuffer.putBytes(RECEIVE_OFFSET, frame);
             listener.onFrame(this, network.receiveBuffer, RECEIVE_OFFSET, frame.length);
             eventCount++;
+            if (!isOpenReported) {
+                // The listener has transferred the link.
+                return eventCount;
+            }
         }
         if (closeReason != null && !isCloseReported) {
             isCloseReported = true;
