@@ -48,7 +48,7 @@ public final class MasterSecrets {
         List<byte[]> secrets = readSecrets(deployment, Deployment.ADMINISTRATOR_NAME);
         for (String nodeName : listHolders(deployment).reversed()) {
             SecretFiles.replaceSecret(deployment.getMasterSecretFile(nodeName), secrets.getFirst());
-            SecretFiles.deleteSecret(getPreviousFile(deployment, nodeName));
+            DurableFiles.deleteFile(getPreviousFile(deployment, nodeName));
         }
         return secrets.size() > 1;
     }

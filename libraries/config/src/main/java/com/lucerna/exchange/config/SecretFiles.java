@@ -1,32 +1,19 @@
 package com.lucerna.exchange.config;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 
 /** Files that only their owner may read. A secret file holds {@code lucerna-secret-v1:} and hexadecimal digits. */
 public final class SecretFiles {
     private static final String PREFIX = "lucerna-secret-v1:";
-    private static final String OWNER_PERMISSIONS = "rw-------";
 
     private SecretFiles() {}
 
     /** Creates and syncs {@code file}, which must not exist: a key is never overwritten. */
     public static void createPrivateFile(Path file, String text) {
-        try {
-            Files.createDirectories(file.toAbsolutePath().getParent());
-            Files.createFile(
-                    file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(OWNER_PERMISSIONS)));
-            Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot create " + file, exception);
-        }
+        DurableFiles.createFile(file, text, DurableFiles.Access.PRIVATE);
     }
 
     public static void writeSecret(Path file, byte[] secret) {
@@ -39,44 +26,16 @@ public final class SecretFiles {
 
     /** Creates or replaces {@code file} atomically and durably. */
     public static void replacePrivateFile(Path file, String text) {
-        replaceFile(file, text, OWNER_PERMISSIONS);
+        DurableFiles.replaceFile(file, text, DurableFiles.Access.PRIVATE);
     }
 
     /** Replaces a certificate or another public file atomically and durably. */
     public static void replacePublicFile(Path file, String text) {
-        replaceFile(file, text, "rw-r--r--");
-    }
-
-    private static void replaceFile(Path file, String text, String permissions) {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
-        try {
-            Files.deleteIfExists(temporaryFile);
-            createPrivateFile(temporaryFile, text);
-            Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            syncParentDirectory(file);
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot replace " + file, exception);
-        }
+        DurableFiles.replaceFile(file, text, DurableFiles.Access.PUBLIC);
     }
 
     private static String formatSecret(byte[] secret) {
         return PREFIX + HexFormat.of().formatHex(secret) + "\n";
-    }
-
-    static void deleteSecret(Path file) {
-        try {
-            Files.deleteIfExists(file);
-            syncParentDirectory(file);
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot delete " + file, exception);
-        }
-    }
-
-    private static void syncParentDirectory(Path file) throws IOException {
-        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
-            directory.force(true);
-        }
     }
 
     public static byte[] readSecret(Path file) {

@@ -1,7 +1,6 @@
 package com.lucerna.exchange.config;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -63,11 +62,7 @@ public final class TomlFiles {
     }
 
     public static void write(Path file, Object value) {
-        try {
-            Files.writeString(file, TomlFormatter.formatDocument(toTree(value)));
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + file, exception);
-        }
+        DurableFiles.replaceFile(file, TomlFormatter.formatDocument(toTree(value)), DurableFiles.Access.PUBLIC);
     }
 
     private static String describeFailure(JacksonException exception) {

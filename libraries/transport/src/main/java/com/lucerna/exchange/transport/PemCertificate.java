@@ -1,12 +1,11 @@
 package com.lucerna.exchange.transport;
 
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /** An X.509 certificate and its PKCS #8 private key, both in PEM encoding. */
 public record PemCertificate(String certificate, String privateKey) {
@@ -17,11 +16,7 @@ public record PemCertificate(String certificate, String privateKey) {
     /** Creates both files, which must not exist. Only the owner may read the key. */
     public void save(Path certificateFile, Path keyFile) {
         SecretFiles.createPrivateFile(keyFile, privateKey);
-        try {
-            Files.writeString(certificateFile, certificate, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot create " + certificateFile, e);
-        }
+        DurableFiles.createFile(certificateFile, certificate, DurableFiles.Access.PUBLIC);
     }
 
     /** Leaves out the key, so that it cannot reach a log. */
