@@ -5,6 +5,8 @@ import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.webapi.market.Market;
+import com.lucerna.exchange.webapi.market.PublicData;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

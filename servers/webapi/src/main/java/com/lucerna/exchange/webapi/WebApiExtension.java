@@ -14,6 +14,18 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.EventLoops;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.cpu.CpuRequest;
+import com.lucerna.exchange.webapi.account.AccountSessions;
+import com.lucerna.exchange.webapi.account.UserStream;
+import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.history.FillHistory;
+import com.lucerna.exchange.webapi.history.FillHistoryFile;
+import com.lucerna.exchange.webapi.market.MarketCatalog;
+import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.server.WebApi;
+import com.lucerna.exchange.webapi.server.WebServer;
+import com.lucerna.exchange.webapi.server.WebSettings;
+import com.lucerna.exchange.webapi.server.WebWarmUp;
+import com.lucerna.exchange.webapi.session.SessionExecutor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -83,7 +95,7 @@ public final class WebApiExtension implements GatewayExtension {
                 connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
-                new Caller.Policy(masterSecrets, clock, settings),
+                settings.createPolicy(masterSecrets, clock),
                 new WebApi(publicData, accounts, settings.quoteAsset(), clock));
         stopActions.push(server::close);
         if (!"false".equals(System.getProperty("lucerna.warmup"))) {

@@ -1,9 +1,0 @@
-package com.lucerna.exchange.webapi;
-
-/** A WebSocket connection that receives stream events. Its methods may be called from any thread. */
-interface Subscriber {
-    /** Sends one JSON text. A subscriber that does not keep up is disconnected, so it never misses one silently. */
-    void send(byte[] json);
-
-    void close(String reason);
-}

@@ -1,0 +1,85 @@
+package com.lucerna.exchange.webapi.access;
+
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Hmac;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.webapi.call.ApiCall;
+import com.lucerna.exchange.webapi.call.ApiException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import org.agrona.concurrent.EpochClock;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the keys and signatures on one connection. Scopes and revocation are left to the exchange to enforce. */
+final class Authenticator {
+    /** Under the 10 s for which the engine remembers a closed client order id, so a replayed call is a duplicate. */
+    private static final long MAX_RECEIVE_WINDOW_MS = 5_000;
+
+    private static final long MAX_CLOCK_LEAD_MS = 1_000;
+
+    private final List<byte[]> masterSecrets;
+    private final EpochClock clock;
+    private @Nullable Credentials lastCredentials;
+
+    private record Credentials(String webKey, ApiKey key, Hmac hmac) {}
+
+    Authenticator(List<byte[]> masterSecrets, EpochClock clock) {
+        this.masterSecrets = masterSecrets;
+        this.clock = clock;
+    }
+
+    /** Checks the web key, and if {@code isSigned} the signature and timestamp. */
+    ApiKey authenticateCall(ApiCall call, boolean isSigned) {
+        if (lastCredentials == null || !isEqual(lastCredentials.webKey(), call.webKey())) {
+            ApiKey key = findKey(call.webKey(), ApiKey::computeWebKey)
+                    .orElseThrow(() -> new ApiException(ApiException.BAD_API_KEY, "Invalid API-key."));
+            lastCredentials = new Credentials(call.webKey(), key, key.createHmac());
+        }
+        if (isSigned) {
+            checkSignature(call, lastCredentials.hmac());
+        }
+        return lastCredentials.key();
+    }
+
+    /** Listen keys derive from the API key, so they work at every gateway and outlast a restart. */
+    ApiKey authenticateListener(String listenKey) {
+        return findKey(listenKey, ApiKey::computeListenKey)
+                .orElseThrow(() -> new ApiException(ApiException.BAD_LISTEN_KEY, "This listenKey does not exist."));
+    }
+
+    private Optional<ApiKey> findKey(String token, Function<ApiKey, String> tokenFunction) {
+        int keyId = ApiKey.parseKeyId(token);
+        return masterSecrets.stream()
+                .filter(_ -> keyId != Limits.OBSERVER_KEY_ID)
+                .map(secret -> ApiKey.derive(secret, keyId))
+                .filter(key -> isEqual(tokenFunction.apply(key), token))
+                .findFirst();
+    }
+
+    private void checkSignature(ApiCall call, Hmac hmac) {
+        String expected =
+                HexFormat.of().formatHex(hmac.computeTag(call.signedText().getBytes(StandardCharsets.UTF_8)));
+        if (!isEqual(expected, call.parameters().getText("signature").toLowerCase(Locale.ROOT))) {
+            throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");
+        }
+        long windowMs =
+                Math.clamp(call.parameters().getLong("recvWindow", MAX_RECEIVE_WINDOW_MS), 0, MAX_RECEIVE_WINDOW_MS);
+        long timestampMs = call.parameters().getLong("timestamp");
+        long nowMs = clock.time();
+        if (timestampMs < nowMs - windowMs || timestampMs > nowMs + MAX_CLOCK_LEAD_MS) {
+            throw new ApiException(
+                    ApiException.BAD_TIMESTAMP,
+                    "timestamp=" + timestampMs + " is outside recvWindow=" + windowMs + " of serverTime=" + nowMs);
+        }
+    }
+
+    private static boolean isEqual(String expected, String actual) {
+        return MessageDigest.isEqual(
+                expected.getBytes(StandardCharsets.UTF_8), actual.getBytes(StandardCharsets.UTF_8));
+    }
+}

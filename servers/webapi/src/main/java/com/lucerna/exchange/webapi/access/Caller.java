@@ -1,0 +1,98 @@
+package com.lucerna.exchange.webapi.access;
+
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.transport.SourceQuota;
+import com.lucerna.exchange.webapi.call.ApiCall;
+import com.lucerna.exchange.webapi.call.ApiException;
+import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.concurrent.EpochClock;
+
+/**
+ * The peer of one connection, and the limits that apply to it. They count it under its address until it shows an API
+ * key, and under that key from then on. Used only on the connection's thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
+public final class Caller {
+    private static final int MAX_ANONYMOUS_QUEUED_BYTES = 1 << 20;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final long READ_PAUSE_MS = 500;
+
+    private final Policy policy;
+    private final Channel channel;
+    private final Authenticator authenticator;
+    private Object source;
+    private boolean hasKey;
+
+    /** What all connections of a gateway share. */
+    public record Policy(
+            List<byte[]> masterSecrets,
+            EpochClock clock,
+            SourceQuota<Channel> connections,
+            AnonymousCallLimiter anonymousCalls,
+            AnonymousCallLimiter newConnections) {}
+
+    public Caller(Policy policy, Channel channel, Object source) {
+        this.policy = policy;
+        this.channel = channel;
+        authenticator = new Authenticator(policy.masterSecrets(), policy.clock());
+        this.source = source;
+        limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
+    }
+
+    public Object getSource() {
+        return source;
+    }
+
+    public ApiKey authenticateCall(ApiCall call, boolean isSigned) {
+        return attachKey(authenticator.authenticateCall(call, isSigned));
+    }
+
+    public ApiKey authenticateListener(String listenKey) {
+        return attachKey(authenticator.authenticateListener(listenKey));
+    }
+
+    private ApiKey attachKey(ApiKey key) {
+        if (!hasKey) {
+            hasKey = true;
+            source = key.keyId();
+            policy.connections().moveItem(source, channel);
+            limitOutput(MAX_QUEUED_BYTES);
+        }
+        return key;
+    }
+
+    private void limitOutput(int maxQueuedBytes) {
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
+    }
+
+    /** Throws if the call is over the limit. An anonymous connection is then not read for a while. */
+    public void chargeAnonymousCall(int weight) {
+        if (!policy.anonymousCalls().tryAcquire(source, weight)) {
+            if (!hasKey && channel.config().isAutoRead()) {
+                channel.config().setAutoRead(false);
+                channel.eventLoop()
+                        .schedule(() -> channel.config().setAutoRead(true), READ_PAUSE_MS, TimeUnit.MILLISECONDS);
+            }
+            throw new ApiException(
+                    ApiException.TOO_MANY_REQUESTS,
+                    "Too many calls without a valid API key from this address; use the streams.");
+        }
+    }
+
+    /** Starts a call. One that fails at once, being malformed or not authentic, is charged as an anonymous call. */
+    public <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
+        try {
+            return call.get();
+        } catch (RuntimeException failure) {
+            return CompletableFuture.completedFuture(true).thenCompose(_ -> {
+                chargeAnonymousCall(1);
+                return CompletableFuture.failedFuture(failure);
+            });
+        }
+    }
+}

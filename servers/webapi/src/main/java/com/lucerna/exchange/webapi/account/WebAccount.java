@@ -1,0 +1,64 @@
+package com.lucerna.exchange.webapi.account;
+
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.SessionGroup;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.session.CallTimeouts;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** The session that this gateway holds for one API key. */
+public final class WebAccount {
+    private static final int MAX_CONCURRENT_LISTS = 32;
+
+    public final int keyId;
+    public final AsyncSession session;
+    public final UserStream stream;
+
+    /** Bounds the memory of the lists of open orders that are being read or formatted. */
+    public final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
+
+    private final CallTimeouts timeouts;
+
+    // AccountSessions
+    CompletableFuture<Boolean> lastStart = CompletableFuture.completedFuture(true);
+    long createTimeMs;
+    long lastUseMs;
+
+    public WebAccount(SessionGroup group, SessionOptions options, UserStream stream) {
+        this.timeouts = new CallTimeouts(group);
+        this.keyId = options.apiKey().keyId();
+        this.stream = stream;
+        this.session = new AsyncSession(group, options, stream);
+        session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+    }
+
+    CompletableFuture<Integer> waitForLogin() {
+        if (isClosed()) {
+            return CompletableFuture.failedFuture(
+                    new ApiException(ApiException.BAD_API_KEY, "The exchange has ended the session of this API key."));
+        }
+        return timeouts.limitWait(session.getFirstLogin());
+    }
+
+    /** Returns the user data stream once it runs, or fails if the key may not read it. */
+    public CompletableFuture<UserStream> waitForStream() {
+        return timeouts.limitWait(stream.getFirstSubscription()).thenApply(isAccepted -> {
+            if (!isAccepted) {
+                throw ApiException.fromResultCode(ResultCode.NOT_PERMITTED);
+            }
+            return stream;
+        });
+    }
+
+    boolean isClosed() {
+        return session.getSession().isClosed();
+    }
+
+    public long getLogTimeMs() {
+        return session.getSession().getLogTimeMs();
+    }
+}

@@ -1,0 +1,99 @@
+package com.lucerna.exchange.webapi.call;
+
+import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A failed call, with its HTTP status and Binance error code. */
+public final class ApiException extends RuntimeException {
+    static final int UNKNOWN = -1000;
+    public static final int TOO_MANY_REQUESTS = -1003;
+    static final int OUTCOME_UNKNOWN = -1007;
+    public static final int REFUSED = -1008;
+    public static final int UNSUPPORTED = -1020;
+    public static final int BAD_TIMESTAMP = -1021;
+    public static final int BAD_SIGNATURE = -1022;
+    static final int MISSING_PARAMETER = -1102;
+    static final int UNREAD_PARAMETER = -1104;
+    public static final int BAD_SYMBOL = -1121;
+    public static final int BAD_LISTEN_KEY = -1125;
+    public static final int BAD_PARAMETER = -1130;
+    static final int UNKNOWN_ORDER = -2011;
+    public static final int NO_SUCH_ORDER = -2013;
+    public static final int BAD_API_KEY = -2015;
+
+    private static final long serialVersionUID = 1L;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
+
+    private final int code;
+
+    public ApiException(int code, String message) {
+        super(message, null, false, false);
+        this.code = code;
+    }
+
+    public static ApiException fromFailure(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return switch (failure) {
+            case CompletionException wrapper when wrapper.getCause() != null -> fromFailure(wrapper.getCause());
+            case ApiException exception -> exception;
+            case ExchangeException.Refused refused ->
+                new ApiException(refused.getRefusal() == Refusal.RATE_LIMITED ? TOO_MANY_REQUESTS : REFUSED, message);
+            case ExchangeException.OutcomeUnknown _ ->
+                new ApiException(OUTCOME_UNKNOWN, "The outcome is unknown. Retry with the same newClientOrderId.");
+            case ExchangeException.QueryRejected rejected -> fromResultCode(rejected.getCode());
+            case ExchangeException.SessionFailed _ -> new ApiException(BAD_API_KEY, message);
+            case IllegalArgumentException _ -> new ApiException(BAD_PARAMETER, message);
+            case TimeoutException _ -> new ApiException(REFUSED, "refused: the exchange is unavailable");
+            default -> {
+                LOGGER.error("a web API call failed", failure);
+                yield new ApiException(UNKNOWN, "Internal error; the outcome is unknown.");
+            }
+        };
+    }
+
+    public static ApiException fromResultCode(ResultCode resultCode) {
+        int code = switch (resultCode) {
+            case NOT_PERMITTED -> BAD_API_KEY;
+            case EXPIRED -> REFUSED;
+            case UNKNOWN_MARKET -> BAD_SYMBOL;
+            case MALFORMED, INVALID_EXPIRY -> BAD_PARAMETER;
+            case ORDER_NOT_OPEN -> UNKNOWN_ORDER;
+            case INSUFFICIENT_MARGIN -> -2019;
+            case INVALID_TRIGGER -> -2021;
+            case REDUCE_ONLY_WOULD_INCREASE -> -2022;
+            case IN_LIQUIDATION -> -2023;
+            case LIMIT_EXCEEDED -> -2027;
+            case INVALID_QUANTITY -> -4005;
+            case INVALID_PRICE -> -4002;
+            case INVALID_CLIENT_ORDER_ID -> -4015;
+            case DUPLICATE_CLIENT_ORDER_ID -> -4116;
+            case PRICE_BAND -> -4131;
+            case FILL_OR_KILL_UNFILLED -> -5021;
+            case POST_ONLY_WOULD_CROSS -> -5022;
+            default -> -2010;
+        };
+        return new ApiException(code, resultCode.name());
+    }
+
+    public int getHttpStatus() {
+        return switch (code) {
+            case UNKNOWN -> 500;
+            case TOO_MANY_REQUESTS -> 429;
+            case OUTCOME_UNKNOWN -> 504;
+            case REFUSED -> 503;
+            case UNSUPPORTED -> 404;
+            case BAD_API_KEY -> 401;
+            default -> 400;
+        };
+    }
+
+    public ObjectNode toJson() {
+        return Json.createObject().put("code", code).put("msg", getMessage());
+    }
+}

@@ -1,0 +1,100 @@
+package com.lucerna.exchange.webapi.call;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** The named text values of one call, from a query string, a form or a JSON object. */
+public record Parameters(Map<String, String> values) {
+    public static Parameters fromJson(JsonNode object) {
+        Map<String, String> values = new TreeMap<>();
+        for (var property : object.properties()) {
+            JsonNode value = property.getValue();
+            values.put(property.getKey(), value.isString() ? value.stringValue() : value.toString());
+        }
+        return new Parameters(values);
+    }
+
+    public boolean has(String name) {
+        return !getText(name, "").isEmpty();
+    }
+
+    public String getText(String name, String defaultValue) {
+        return values.getOrDefault(name, defaultValue);
+    }
+
+    public String getText(String name) {
+        if (!has(name)) {
+            throw new ApiException(ApiException.MISSING_PARAMETER, "The parameter " + name + " is missing or empty.");
+        }
+        return getText(name, "");
+    }
+
+    public long getLong(String name) {
+        return parseValue(name, Long::valueOf);
+    }
+
+    public long getLong(String name, long defaultValue) {
+        return has(name) ? getLong(name) : defaultValue;
+    }
+
+    /** Returns {@code limit}, capped at {@code maxCount}. */
+    public int getLimit(int defaultCount, int maxCount) {
+        return Math.clamp(getLong("limit", defaultCount), 1, maxCount);
+    }
+
+    public BigDecimal getDecimal(String name) {
+        return parseValue(name, BigDecimal::new);
+    }
+
+    /** Returns the value that {@code choices} has for the parameter, or for {@code defaultText} if it is absent. */
+    public <T> T getChoice(String name, String defaultText, Map<String, T> choices) {
+        String text = has(name) || defaultText.isEmpty() ? getText(name) : defaultText;
+        T choice = choices.get(text.toUpperCase(Locale.ROOT));
+        if (choice == null) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER,
+                    name + "=" + text + " is not one of " + new TreeMap<>(choices).keySet());
+        }
+        return choice;
+    }
+
+    public boolean getFlag(String name) {
+        return getChoice(name, "FALSE", Map.of("TRUE", true, "FALSE", false));
+    }
+
+    public JsonNode getArray(String name, int maxLength) {
+        JsonNode array = Json.parse(name, getText(name));
+        if (!array.isArray() || array.isEmpty() || array.size() > maxLength) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER, name + " is not a list of 1 to " + maxLength + " items.");
+        }
+        return array;
+    }
+
+    /** Refuses a parameter that would otherwise be ignored silently, such as a stop price. */
+    public void checkNames(Set<String> knownNames) {
+        for (String name : values.keySet()) {
+            if (!knownNames.contains(name)) {
+                throw new ApiException(ApiException.UNREAD_PARAMETER, "The parameter " + name + " is not supported.");
+            }
+        }
+    }
+
+    private <T> T parseValue(String name, Function<String, T> parser) {
+        int maxLength = 64;
+        String text = getText(name);
+        try {
+            if (text.length() <= maxLength) {
+                return parser.apply(text);
+            }
+        } catch (NumberFormatException exception) {
+            throw new ApiException(ApiException.BAD_PARAMETER, name + "=" + text + " is not a valid number.");
+        }
+        throw new ApiException(ApiException.BAD_PARAMETER, name + " is longer than " + maxLength + " characters.");
+    }
+}

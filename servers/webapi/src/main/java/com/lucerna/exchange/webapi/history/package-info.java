@@ -1,0 +1,5 @@
+/** Past fills. */
+@NullMarked
+package com.lucerna.exchange.webapi.history;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,62 @@
+package com.lucerna.exchange.webapi.market;
+
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.client.Depth;
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.webapi.call.Json;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ArrayNode;
+
+/** A market's state at the last read, with the conversions to the API's decimal strings. */
+public record Market(MarketState state) {
+    private static final int AVERAGE_PRICE_SCALE = 10;
+    private static final int PPB_SCALE = 9;
+
+    public MarketParameters getParameters() {
+        return state.parameters();
+    }
+
+    public int getId() {
+        return getParameters().marketId();
+    }
+
+    public String getSymbol() {
+        return getParameters().symbol();
+    }
+
+    public String formatPrice(long priceTicks) {
+        return getParameters().toPrice(priceTicks).toPlainString();
+    }
+
+    public String formatQuantity(long lots) {
+        return getParameters().toQuantity(lots).toPlainString();
+    }
+
+    String formatFundingRate() {
+        return BigDecimal.valueOf(state.fundingRatePpb(), PPB_SCALE).toPlainString();
+    }
+
+    /** Returns the value in cash units of {@code lots} at a price, which the engine's limits keep within int64. */
+    public long computeNotional(long priceTicks, long lots) {
+        return Decimals.toCashUnits(
+                getParameters().toPrice(priceTicks).multiply(getParameters().toQuantity(lots)));
+    }
+
+    public String formatAveragePrice(long notional, long lots) {
+        return lots == 0
+                ? "0"
+                : Decimals.toCashAmount(notional)
+                        .divide(getParameters().toQuantity(lots), AVERAGE_PRICE_SCALE, RoundingMode.HALF_EVEN)
+                        .stripTrailingZeros()
+                        .toPlainString();
+    }
+
+    ArrayNode formatLevels(Stream<Depth.Level> levels) {
+        return Json.createArray(levels.map(level -> Json.createArray(Stream.empty())
+                .add(formatPrice(level.priceTicks()))
+                .add(formatQuantity(level.lots()))));
+    }
+}

@@ -1,0 +1,86 @@
+package com.lucerna.exchange.webapi.market;
+
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.MarketState;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.session.SharedRead;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The listed markets, cached. A symbol's id, tick and lot never change, so a stale entry converts correctly. */
+public final class MarketCatalog {
+    private final Map<String, Market> marketsBySymbol = new HashMap<>();
+    private Map<Integer, Market> marketsById = Map.of();
+    private final SharedRead<List<Market>> marketsRead;
+
+    public MarketCatalog(AsyncSession session) {
+        marketsRead = new SharedRead<>(() -> session.readMarkets().thenApply(this::storeMarkets));
+    }
+
+    /** Reads all markets, linearizably. */
+    public CompletableFuture<List<Market>> readMarkets() {
+        return marketsRead.readValue();
+    }
+
+    /** Reads the markets unless the catalog has {@code symbol}, or any market if that is empty. */
+    public CompletableFuture<?> prefetchMarket(String symbol) {
+        boolean isCached = symbol.isEmpty() ? !marketsBySymbol.isEmpty() : marketsBySymbol.containsKey(toKey(symbol));
+        return isCached ? CompletableFuture.completedFuture(true) : readMarkets();
+    }
+
+    /** Returns the market of a symbol in any case, reading the list again if it is not cached. */
+    public CompletableFuture<Market> resolveMarket(String symbol) {
+        return marketsBySymbol.containsKey(toKey(symbol))
+                ? CompletableFuture.completedFuture(getMarket(symbol))
+                : readMarkets().thenApply(_ -> getMarket(symbol));
+    }
+
+    /** Completes once the catalog has every market of {@code marketIds}. */
+    public CompletableFuture<?> loadMarkets(IntStream marketIds) {
+        return marketIds.allMatch(marketsById::containsKey) ? CompletableFuture.completedFuture(true) : readMarkets();
+    }
+
+    /** Returns an immutable map, which any thread may read. */
+    public Map<Integer, Market> getMarketsById() {
+        return marketsById;
+    }
+
+    /** Completes once the catalog has the market, or at once for {@code marketId} 0. */
+    public CompletableFuture<?> loadMarket(int marketId) {
+        return marketId == 0 || marketsById.containsKey(marketId)
+                ? CompletableFuture.completedFuture(true)
+                : readMarkets();
+    }
+
+    public Market getMarket(String symbol) {
+        Market market = marketsBySymbol.get(toKey(symbol));
+        if (market == null) {
+            throw new ApiException(ApiException.BAD_SYMBOL, "Invalid symbol.");
+        }
+        return market;
+    }
+
+    public Market getMarket(int marketId) {
+        return Objects.requireNonNull(marketsById.get(marketId), "the market is not loaded");
+    }
+
+    private List<Market> storeMarkets(List<MarketState> states) {
+        List<Market> markets = states.stream().map(Market::new).toList();
+        marketsBySymbol.clear();
+        for (Market market : markets) {
+            marketsBySymbol.put(toKey(market.getSymbol()), market);
+        }
+        marketsById = markets.stream().collect(Collectors.toUnmodifiableMap(Market::getId, market -> market));
+        return markets;
+    }
+
+    private static String toKey(String symbol) {
+        return symbol.toUpperCase(Locale.ROOT);
+    }
+}

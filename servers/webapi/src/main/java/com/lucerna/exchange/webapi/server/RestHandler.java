@@ -1,0 +1,113 @@
+package com.lucerna.exchange.webapi.server;
+
+import com.lucerna.exchange.webapi.access.Caller;
+import com.lucerna.exchange.webapi.call.ApiCall;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.call.Parameters;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the HTTP requests of one connection, in order. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final int MAX_PIPELINED_REQUESTS = 256;
+    private static final String SIGNATURE_PREFIX = "signature=";
+
+    private final WebApi api;
+    private final Caller caller;
+    private CompletableFuture<?> lastResponse = CompletableFuture.completedFuture(true);
+    private int pendingCount;
+
+    RestHandler(WebApi api, Caller caller) {
+        this.api = api;
+        this.caller = caller;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        if (++pendingCount > MAX_PIPELINED_REQUESTS || !context.channel().isWritable()) {
+            context.close();
+            return;
+        }
+        boolean isWellFormed = request.decoderResult().isSuccess();
+        CompletableFuture<byte[]> reply = caller.startCall(() -> api.handleCall(parseCall(request), caller));
+        lastResponse = lastResponse
+                .thenCompose(_ -> reply)
+                .handleAsync(
+                        (body, failure) -> {
+                            pendingCount--;
+                            if (failure == null) {
+                                return sendResponse(context, HttpResponseStatus.OK.code(), body, isWellFormed);
+                            }
+                            ApiException error = ApiException.fromFailure(failure);
+                            return sendResponse(
+                                    context, error.getHttpStatus(), Json.toBytes(error.toJson()), isWellFormed);
+                        },
+                        context.executor());
+    }
+
+    private static ApiCall parseCall(FullHttpRequest request) {
+        if (!request.decoderResult().isSuccess()) {
+            throw new ApiException(ApiException.BAD_PARAMETER, "The request is malformed or too large.");
+        }
+        var uri = new QueryStringDecoder(request.uri());
+        String query = uri.rawQuery();
+        String body = request.content().toString(StandardCharsets.UTF_8);
+        Map<String, String> values = new HashMap<>();
+        addParameters(body, values);
+        addParameters(query, values);
+        return new ApiCall(
+                request.method().name() + " " + uri.path(),
+                new Parameters(values),
+                request.headers().get("X-MBX-APIKEY", ""),
+                removeSignature(query) + removeSignature(body));
+    }
+
+    private static void addParameters(String form, Map<String, String> values) {
+        if (!form.isEmpty()) {
+            QueryStringDecoder.builder()
+                    .hasPath(false)
+                    .semicolonIsNormalChar(true)
+                    .build(form)
+                    .parameters()
+                    .forEach((name, list) -> values.put(name, list.getFirst()));
+        }
+    }
+
+    /** Removes the first {@code signature} parameter, with the separator before it. */
+    private static String removeSignature(String form) {
+        int startIndex = form.startsWith(SIGNATURE_PREFIX) ? 0 : form.indexOf("&" + SIGNATURE_PREFIX);
+        if (startIndex < 0) {
+            return form;
+        }
+        int endIndex = form.indexOf('&', startIndex + 1);
+        return form.substring(0, startIndex) + (endIndex < 0 ? "" : form.substring(endIndex));
+    }
+
+    private static Object sendResponse(ChannelHandlerContext context, int status, byte[] body, boolean isKeepAlive) {
+        if (!context.channel().isWritable()) {
+            return context.close();
+        }
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        HttpUtil.setKeepAlive(response, isKeepAlive);
+        return context.writeAndFlush(response);
+    }
+}

@@ -1,0 +1,141 @@
+package com.lucerna.exchange.webapi.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.webapi.access.Caller;
+import com.lucerna.exchange.webapi.account.AccountEndpoints;
+import com.lucerna.exchange.webapi.account.AccountSessions;
+import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.call.ApiCall;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.MarketEndpoints;
+import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.order.OrderEndpoints;
+import com.lucerna.exchange.webapi.session.SessionExecutor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.agrona.concurrent.EpochClock;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Routes calls: those with an API key to the accounts' sessions, and public ones to a thread of their own, so that
+ * building their replies never delays an order. Immutable.
+ */
+public final class WebApi {
+    /** The weight of a public call that may describe every market. */
+    private static final int ALL_MARKETS_WEIGHT = 10;
+
+    private final Map<String, BiFunction<ApiCall, Caller, CompletableFuture<byte[]>>> routes = new HashMap<>();
+    private final SessionExecutor<PublicData> publicData;
+    private final SessionExecutor<AccountSessions> accounts;
+
+    public WebApi(
+            SessionExecutor<PublicData> publicData,
+            SessionExecutor<AccountSessions> accounts,
+            String quoteAsset,
+            EpochClock clock) {
+        this.publicData = publicData;
+        this.accounts = accounts;
+        var markets = new MarketEndpoints(publicData.getState(), quoteAsset, clock);
+        addPublic("GET /fapi/v1/ping", 1, _ -> completedFuture(Json.createObject()));
+        addPublic(
+                "GET /fapi/v1/time", 1, _ -> completedFuture(Json.createObject().put("serverTime", clock.time())));
+        addPublic("GET /fapi/v1/exchangeInfo", ALL_MARKETS_WEIGHT, _ -> markets.getExchangeInfo());
+        addMarketRoute("GET /fapi/v1/depth", markets::getDepth);
+        addMarketRoute("GET /fapi/v1/ticker/24hr", markets::getTickers);
+        addMarketRoute("GET /fapi/v1/ticker/bookTicker", markets::getBookTicker);
+        addMarketRoute("GET /fapi/v2/ticker/price", markets::getLastPrices);
+        addMarketRoute("GET /fapi/v1/premiumIndex", markets::getPremiumIndex);
+        addMarketRoute("GET /fapi/v1/openInterest", markets::getOpenInterest);
+        addMarketRoute("GET /fapi/v1/leverageBracket", markets::getLeverageBrackets);
+
+        var orders = new OrderEndpoints(accounts.getState().getCatalog());
+        addSigned("POST /fapi/v1/order", orders::placeOrder);
+        addSigned("PUT /fapi/v1/order", orders::amendOrder);
+        addSigned("DELETE /fapi/v1/order", orders::cancelOrder);
+        addSigned("GET /fapi/v1/order", orders::getOrder);
+        addSigned("POST /fapi/v1/batchOrders", orders::placeBatch);
+        addSigned("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
+        addSigned("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
+        addSigned("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
+        addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
+
+        var balances = new AccountEndpoints(accounts.getState().getCatalog(), publicData, quoteAsset);
+        addSigned("GET /fapi/v3/account", (account, _) -> balances.getAccount(account));
+        addSigned("GET /fapi/v3/positionRisk", balances::listPositions);
+        addSigned("GET /fapi/v1/userTrades", balances::listTrades);
+
+        addUnsigned("POST /fapi/v1/listenKey", WebApi::getListenKey);
+        addUnsigned("PUT /fapi/v1/listenKey", WebApi::getListenKey);
+        addUnsigned("DELETE /fapi/v1/listenKey", (account, _) -> {
+            account.stream.closeSubscribers("the stream was closed by request");
+            return completedFuture(Json.createObject());
+        });
+    }
+
+    private void addPublic(String route, int weight, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(route, (call, caller) -> callPublic(call, caller, weight, endpoint));
+    }
+
+    private void addMarketRoute(String route, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(
+                route,
+                (call, caller) ->
+                        callPublic(call, caller, call.parameters().has("symbol") ? 1 : ALL_MARKETS_WEIGHT, endpoint));
+    }
+
+    private CompletableFuture<byte[]> callPublic(
+            ApiCall call, Caller caller, int weight, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {
+        caller.chargeAnonymousCall(weight);
+        return publicData.submitTask(_ -> endpoint.apply(call.parameters()).thenApply(Json::toBytes));
+    }
+
+    private void addSigned(String route, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(
+                route,
+                (call, caller) -> callPrivate(
+                        caller.authenticateCall(call, /* isSigned= */ true),
+                        call.parameters().getText("symbol", ""),
+                        account -> endpoint.apply(account, call.parameters())));
+    }
+
+    private void addUnsigned(String route, BiFunction<WebAccount, ApiKey, CompletableFuture<JsonNode>> endpoint) {
+        routes.put(route, (call, caller) -> {
+            ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
+            return callPrivate(key, "", account -> endpoint.apply(account, key));
+        });
+    }
+
+    private CompletableFuture<byte[]> callPrivate(
+            ApiKey key, String symbol, Function<WebAccount, CompletableFuture<JsonNode>> endpoint) {
+        return accounts.submitTask(
+                sessions -> sessions.startCall(key, symbol, endpoint).thenApply(Json::toBytes));
+    }
+
+    private static CompletableFuture<JsonNode> getListenKey(WebAccount account, ApiKey key) {
+        return account.waitForStream().thenApply(_ -> Json.createObject().put("listenKey", key.computeListenKey()));
+    }
+
+    /** Returns the JSON of the reply. Call it on the connection's thread. */
+    CompletableFuture<byte[]> handleCall(ApiCall call, Caller caller) {
+        var endpoint = routes.get(call.route());
+        if (endpoint == null) {
+            throw new ApiException(ApiException.UNSUPPORTED, "This operation is not supported.");
+        }
+        return endpoint.apply(call, caller);
+    }
+
+    SessionExecutor<PublicData> getPublicData() {
+        return publicData;
+    }
+
+    SessionExecutor<AccountSessions> getAccounts() {
+        return accounts;
+    }
+}

@@ -1,0 +1,104 @@
+package com.lucerna.exchange.webapi.server;
+
+import com.lucerna.exchange.transport.ServerChannels;
+import com.lucerna.exchange.webapi.access.Caller;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.InetSocketAddress;
+
+/** Accepts HTTPS and secure WebSocket connections, within limits of count, size and idle time. */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
+public final class WebServer implements AutoCloseable {
+    private static final int MAX_REQUEST_BYTES = 64 << 10;
+    private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+
+    private static final int IDLE_TIMEOUT_S = 60;
+
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    private final InetSocketAddress boundAddress;
+
+    public WebServer(
+            EventLoopGroup eventLoops, InetSocketAddress address, SslContext tls, Caller.Policy policy, WebApi api) {
+        // Sampling one buffer in 128 records a stack trace, and nothing here keeps a buffer beyond its handler.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+
+        Channel listener =
+                ServerChannels.bindServer(eventLoops, "web_port", address, policy.connections(), (channel, source) -> {
+                    // A handshake runs on the thread of the established connections.
+                    if (policy.newConnections().tryAcquire(source, 1)) {
+                        addHandlers(channel, tls, api, new Caller(policy, channel, source));
+                        channels.add(channel);
+                    } else {
+                        channel.close();
+                    }
+                });
+        channels.add(listener);
+        boundAddress = InetSocketAddress.createUnresolved(
+                address.getHostString(), ((InetSocketAddress) listener.localAddress()).getPort());
+    }
+
+    /** Returns the configured host name, which the certificate has, and the bound port. */
+    public InetSocketAddress getAddress() {
+        return boundAddress;
+    }
+
+    private static void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
+        channel.pipeline()
+                .addLast(
+                        tls.newHandler(channel.alloc()),
+                        new FlushConsolidationHandler(
+                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+                        new HttpServerKeepAliveHandler(),
+                        new HttpObjectAggregator(MAX_REQUEST_BYTES),
+                        // After the aggregator, so that a request that trickles in does not count as activity.
+                        new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
+                        new UpgradeHandler(),
+                        new RestHandler(api, caller),
+                        new WebSocketHandler(api, caller, channel));
+    }
+
+    /** Installs the WebSocket protocol when a request asks for it, whatever its path. */
+    private static final class UpgradeHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (message instanceof FullHttpRequest request
+                    && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
+                var config = WebSocketServerProtocolConfig.newBuilder()
+                        .websocketPath("/")
+                        .checkStartsWith(true)
+                        .maxFramePayloadLength(MAX_REQUEST_BYTES)
+                        .build();
+                context.pipeline()
+                        .addAfter(context.name(), null, new WebSocketFrameAggregator(MAX_REQUEST_BYTES))
+                        .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config))
+                        .remove(this);
+            }
+            context.fireChannelRead(message);
+        }
+    }
+
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+    }
+}
