@@ -2,19 +2,25 @@ package com.lucerna.exchange.engine;
 
 /** The versions of the trading rules that this release executes: its own and the one before it. */
 public final class RulesVersion {
-    public static final int CURRENT = 2;
+    /** The version that {@code docs/trading-rules.md} describes. Code tests for it with {@code state.hasRules(V3)}. */
+    public static final int V3 = 3;
+
+    public static final int CURRENT = 3;
     public static final int PREVIOUS = CURRENT - 1;
+
+    /** Version 1 has the rules and the state format of version 2, so data stored under either opens. */
+    private static final int OLDEST = 1;
 
     private RulesVersion() {}
 
     public static boolean isSupported(int rulesVersion) {
-        return rulesVersion == CURRENT || rulesVersion == PREVIOUS;
+        return rulesVersion >= OLDEST && rulesVersion <= CURRENT;
     }
 
     static int checkSupported(int rulesVersion) {
         if (!isSupported(rulesVersion)) {
             throw new IllegalArgumentException(
-                    "rulesVersion=" + rulesVersion + " is not " + PREVIOUS + " or " + CURRENT);
+                    "rulesVersion=" + rulesVersion + " is outside [" + OLDEST + ", " + CURRENT + "]");
         }
         return rulesVersion;
     }

@@ -1,7 +1,9 @@
 package com.lucerna.exchange.engine.memory;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a record to and from its canonical bytes: the listed fields in order, an integer as a zigzag LEB128 varint
@@ -26,13 +28,51 @@ public final class RecordCodec {
 
     private final int[] maxLengths;
 
+    /** The codec of the rules versions before {@link #firstRulesVersion}, if they have fewer fields. */
+    private final @Nullable RecordCodec previous;
+
+    private final int firstRulesVersion;
+
     public RecordCodec(List<? extends Field> fields) {
+        this(fields, 0, null);
+    }
+
+    private RecordCodec(List<? extends Field> fields, int firstRulesVersion, @Nullable RecordCodec previous) {
+        this.firstRulesVersion = firstRulesVersion;
+        this.previous = previous;
         this.fields = List.copyOf(fields);
         offsets = fields.stream().mapToInt(Field::offset).toArray();
         widths = fields.stream().mapToInt(RecordCodec::getWidth).toArray();
         maxLengths = fields.stream()
                 .mapToInt(field -> field instanceof Field.Bytes bytes ? bytes.length() : 0)
                 .toArray();
+    }
+
+    /**
+     * Returns a codec that omits the integer fields {@code newFields} before {@code rulesVersion}. They must be among
+     * this codec's fields, and stay zero under earlier rules. Chain calls from the newest version to the oldest.
+     */
+    public RecordCodec introduceFields(int rulesVersion, Field... newFields) {
+        if (previous != null) {
+            return new RecordCodec(fields, firstRulesVersion, previous.introduceFields(rulesVersion, newFields));
+        }
+        List<Field> oldFields = new ArrayList<>(fields);
+        oldFields.removeAll(List.of(newFields));
+        return new RecordCodec(fields, rulesVersion, new RecordCodec(oldFields));
+    }
+
+    /** Returns the codec of the fields that exist under {@code rulesVersion}. */
+    public RecordCodec selectVersion(int rulesVersion) {
+        return previous == null || rulesVersion >= firstRulesVersion ? this : previous.selectVersion(rulesVersion);
+    }
+
+    /** Zeroes the fields that do not exist under {@code rulesVersion}. */
+    public void clearLaterFields(long record, int rulesVersion) {
+        for (Field field : fields) {
+            if (!selectVersion(rulesVersion).fields.contains(field)) {
+                writeInteger(record + field.offset(), getWidth(field), 0);
+            }
+        }
     }
 
     public List<Field> getFields() {

@@ -40,16 +40,25 @@ final class ChunkBuffer implements AutoCloseable {
     private long end;
     private Section section = Section.END;
 
-    /** Returns the format that a state is encoded in while these rules are in force. Both supported versions use 1. */
+    private RecordCodec codec = section.codec;
+
+    /** Returns the format that a state is encoded in while these rules are in force. Versions 1 and 2 share format 1. */
     static int getFormatVersion(int rulesVersion) {
-        return switch (rulesVersion) {
-            case RulesVersion.PREVIOUS, RulesVersion.CURRENT -> 1;
-            default -> throw new IllegalArgumentException("rulesVersion=" + rulesVersion + " has no state format");
-        };
+        return Math.max(1, rulesVersion - 1);
+    }
+
+    /** Returns the codec of the present chunk's section and format. */
+    RecordCodec getCodec() {
+        return codec;
+    }
+
+    private void selectSection(Section chunkSection, int formatVersion) {
+        section = chunkSection;
+        codec = section.codec.selectVersion(formatVersion + 1);
     }
 
     void beginChunk(int formatVersion, Section chunkSection, int chunkIndex, int firstRecordIndex) {
-        section = chunkSection;
+        selectSection(chunkSection, formatVersion);
         VERSION.set(header, formatVersion);
         SECTION_ID.set(header, section.id);
         CHUNK_INDEX.set(header, chunkIndex);
@@ -64,7 +73,7 @@ final class ChunkBuffer implements AutoCloseable {
 
     /** Encodes {@link #record}. */
     void appendRecord() {
-        cursor = section.codec.encodeRecord(record, cursor);
+        cursor = codec.encodeRecord(record, cursor);
         RECORD_COUNT.add(header, 1);
     }
 
@@ -83,14 +92,14 @@ final class ChunkBuffer implements AutoCloseable {
         }
         chunk.getBytes(offset, bytes, 0, length);
         int formatVersion = VERSION.get(header);
-        if (formatVersion != getFormatVersion(RulesVersion.CURRENT)
-                && formatVersion != getFormatVersion(RulesVersion.PREVIOUS)) {
+        if (formatVersion < 1 || formatVersion > getFormatVersion(RulesVersion.CURRENT)) {
             throw new StateFormatException("formatVersion=" + formatVersion + " is not supported by this release");
         }
-        section = Arrays.stream(Section.values())
+        Section chunkSection = Arrays.stream(Section.values())
                 .filter(candidate -> candidate.id == SECTION_ID.get(header))
                 .findFirst()
                 .orElseThrow(() -> createException("sectionId=" + SECTION_ID.get(header) + " is unknown"));
+        selectSection(chunkSection, formatVersion);
         cursor = header + HEADER_BYTES;
         end = header + length;
         if (RECORD_COUNT.get(header) < 0 || RECORD_COUNT.get(header) > end - cursor) {
@@ -101,7 +110,7 @@ final class ChunkBuffer implements AutoCloseable {
 
     /** Decodes the next record into the zeroed record at {@code target}. */
     void decodeRecord(long target) {
-        cursor = section.codec.decodeRecord(cursor, target);
+        cursor = codec.decodeRecord(cursor, target);
         if (cursor == RecordCodec.MALFORMED || cursor > end) {
             throw createException("a record is cut off or has a value that does not fit its field");
         }

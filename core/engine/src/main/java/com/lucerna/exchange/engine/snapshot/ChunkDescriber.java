@@ -22,7 +22,7 @@ public final class ChunkDescriber {
             List<StateRecord> records = new ArrayList<>();
             for (int i = 0; i < ChunkBuffer.RECORD_COUNT.get(buffer.header); i++) {
                 long record = buffer.decodeRecord();
-                List<StateRecord.Field> fields = section.codec.getFields().stream()
+                List<StateRecord.Field> fields = buffer.getCodec().getFields().stream()
                         .map(field -> new StateRecord.Field(field.name(), formatValue(field, record)))
                         .toList();
                 records.add(new StateRecord(section.getTableName(), firstIndex + i, fields));

@@ -43,7 +43,18 @@ public final class ExchangeState {
         return rulesVersion;
     }
 
+    /** Returns whether the rules that {@code firstRulesVersion} introduced are in force. */
+    public boolean hasRules(int firstRulesVersion) {
+        return rulesVersion >= firstRulesVersion;
+    }
+
+    /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
+        if (rulesVersion < this.rulesVersion) {
+            globalTable.prepareWrite(global);
+            GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
+            markets.clearLaterFields(rulesVersion);
+        }
         this.rulesVersion = rulesVersion;
     }
 

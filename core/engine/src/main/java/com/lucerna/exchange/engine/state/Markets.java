@@ -165,6 +165,13 @@ public final class Markets {
         LevelPages.QUEUE.prefetchNeighbours(ordersAddress, order);
     }
 
+    void clearLaterFields(int rulesVersion) {
+        for (Market market : listedMarkets) {
+            market.prepareWrite();
+            MarketRecord.CODEC.clearLaterFields(market.record, rulesVersion);
+        }
+    }
+
     long getLiveBytes() {
         return table.getLiveBytes() + queueNodes.getLiveBytes() + levelPages.getLiveBytes();
     }

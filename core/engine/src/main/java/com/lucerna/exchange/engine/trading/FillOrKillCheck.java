@@ -25,7 +25,7 @@ final class FillOrKillCheck {
 
     FillOrKillCheck(ExchangeState state, MarginCalculator margin) {
         this.state = state;
-        trade = new Trade(state);
+        trade = new Trade();
         this.margin = margin;
     }
 

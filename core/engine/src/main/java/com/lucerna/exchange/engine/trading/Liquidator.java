@@ -46,7 +46,7 @@ final class Liquidator {
             OrderRemover remover,
             EventWriter events) {
         this.state = state;
-        trade = new Trade(state);
+        trade = new Trade();
         makers = new MakerPrefetcher(state);
         this.margin = margin;
         this.ledger = ledger;

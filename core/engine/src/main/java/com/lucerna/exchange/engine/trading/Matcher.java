@@ -39,7 +39,7 @@ final class Matcher {
             EventWriter events,
             CommandResult result) {
         global = state.global;
-        trade = new Trade(state);
+        trade = new Trade();
         this.margin = margin;
         this.ledger = ledger;
         this.remover = remover;

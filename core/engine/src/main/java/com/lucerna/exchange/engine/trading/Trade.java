@@ -1,9 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
-import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.state.Arithmetic;
-import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Sides;
@@ -19,12 +16,6 @@ final class Trade {
     long makerFee;
     long id;
 
-    private final ExchangeState state;
-
-    Trade(ExchangeState state) {
-        this.state = state;
-    }
-
     void setTerms(Market market, int takerSide, int priceTicks, int lots) {
         this.market = market;
         this.takerSide = takerSide;
@@ -37,19 +28,11 @@ final class Trade {
     }
 
     long computeMakerFee() {
-        return computeTradingFee(MarketRecord.MAKER_FEE_PPM);
+        return computeFee(MarketRecord.MAKER_FEE_PPM.get(market.record));
     }
 
     long computeTakerFee() {
-        return computeTradingFee(MarketRecord.TAKER_FEE_PPM);
-    }
-
-    /** The fee rule of each supported rules version. Versions 1 and 2 have the same. */
-    private long computeTradingFee(Field.Int32 feePpm) {
-        return switch (state.getRulesVersion()) {
-            case RulesVersion.PREVIOUS, RulesVersion.CURRENT -> computeFee(feePpm.get(market.record));
-            default -> throw new IllegalStateException("rulesVersion=" + state.getRulesVersion() + " has no fee rule");
-        };
+        return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record));
     }
 
     /** Returns the change of the equity of the party on {@code side}, before its fee. */

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import java.util.TreeSet;
 
 /** All state of the naive engine. */
 final class ExchangeState {
+    int rulesVersion = RulesVersion.CURRENT;
     static final int MAX_ID = (1 << 22) - 1;
     static final int MAX_KEYS = 1 << 20;
     static final long BALANCE_LIMIT = 1L << 59;
@@ -87,5 +89,9 @@ final class ExchangeState {
         return accounts.values().stream()
                 .mapToLong(account -> Math.max(0, account.getPosition(market).lots))
                 .sum();
+    }
+
+    boolean hasRules(int firstRulesVersion) {
+        return rulesVersion >= firstRulesVersion;
     }
 }

@@ -4,7 +4,6 @@ import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.Genesis;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
@@ -52,7 +51,6 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Sessions sessions = new Sessions(state, events);
     private final QueryReplies queryReplies = new QueryReplies(state);
     private final Administration administration;
-    private int rulesVersion = RulesVersion.CURRENT;
 
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
         administration = new Administration(state, events, sessions, pricing, genesis, verifier);
@@ -132,7 +130,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
     @Override
     public EncodedMessage answerQuery(int accountId, EncodedMessage query) {
-        return queryReplies.answerQuery(accountId, query, rulesVersion);
+        return queryReplies.answerQuery(accountId, query, state.rulesVersion);
     }
 
     @Override
@@ -156,7 +154,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
     @Override
     public void setRulesVersion(int rulesVersion) {
-        this.rulesVersion = rulesVersion;
+        state.rulesVersion = rulesVersion;
     }
 
     @Override

@@ -23,7 +23,6 @@ final class NextRelease {
     static final int TAKER_FEE_STEP_PPM = 100;
 
     private static final Path ENGINE_SOURCES = Path.of("../../core/engine/src/main/java");
-    private static final String BOTH_VERSIONS = "case RulesVersion.PREVIOUS, RulesVersion.CURRENT ->";
 
     /** Replaces every occurrence. In {@code template}, %s stands for the old text. */
     private record Edit(String fileName, String oldText, String template) {}
@@ -34,32 +33,20 @@ final class NextRelease {
             new Edit("MarketRecord.java", "public static final Field.Int32 TIER_COUNT", """
                     public static final Field.Int64 TRADE_COUNT = LAYOUT.addInt64("tradeCount");
                     %s"""),
-            new Edit("MarketRecord.java", "private MarketRecord() {}", """
-                    public static final RecordCodec PREVIOUS_CODEC = new RecordCodec(
-                            CODEC.getFields().stream().filter(field -> field != TRADE_COUNT).toList());
-                    %s"""),
-            new Edit("Matcher.java", "trade.computeTakerFee()", "trade.chargeTakerFee()"),
-            new Edit("Trade.java", "long computeTakerFee() {", """
-                    long chargeTakerFee() {
-                        long fee = computeTakerFee();
-                        if (state.getRulesVersion() == RulesVersion.CURRENT) {
-                            MarketRecord.TRADE_COUNT.add(market.record, 1);
-                        }
-                        return fee;
-                    }
-                    %%s
-                        if (state.getRulesVersion() == RulesVersion.CURRENT) {
-                            return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record)
-                                    + %d * (1 + (int) MarketRecord.TRADE_COUNT.get(market.record)));
-                        }""".formatted(TAKER_FEE_STEP_PPM)),
             new Edit(
-                    "ChunkBuffer.java",
-                    BOTH_VERSIONS,
-                    "case RulesVersion.CURRENT -> 100; case RulesVersion.PREVIOUS ->"),
-            new Edit("ChunkBuffer.java", "section.codec", """
-                    (section == Section.MARKET && VERSION.get(header) == getFormatVersion(RulesVersion.PREVIOUS)
-                            ? com.lucerna.exchange.engine.state.MarketRecord.PREVIOUS_CODEC
-                            : %s)"""));
+                    "MarketRecord.java",
+                    "new RecordCodec(LAYOUT.getFields())",
+                    "%s.introduceFields(" + RULES_VERSION + ", TRADE_COUNT)"),
+            new Edit(
+                    "Matcher.java",
+                    "trade.computeTakerFee()",
+                    "(state.hasRules(" + RULES_VERSION + ") ? trade.chargeRisingFee() : %s)"),
+            new Edit("Trade.java", "long computeTakerFee() {", """
+                    long chargeRisingFee() {
+                        return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record)
+                                + %d * (int) MarketRecord.TRADE_COUNT.add(market.record, 1));
+                    }
+                    %%s""".formatted(TAKER_FEE_STEP_PPM)));
 
     private NextRelease() {}
 
