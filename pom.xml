@@ -40,6 +40,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-(test-)?sources/.* -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
+    <sbe.main>uk.co.real_logic.sbe.SbeTool</sbe.main>
     <test.jvm.options>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.options>
   </properties>
 
@@ -169,7 +170,7 @@
                   <executable>${java.home}/bin/java</executable>
                   <workingDirectory>${project.basedir}/src/main/sbe</workingDirectory>
                   <classpathScope>compile</classpathScope>
-                  <commandlineArgs>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -Dsbe.output.dir=../../../target/generated-sources/sbe -Dsbe.xinclude.aware=true -Dsbe.java.generate.interfaces=true -Dsbe.decode.unknown.enum.values=true -Dsbe.validation.suppress.output=true -cp %classpath uk.co.real_logic.sbe.SbeTool ${sbe.schemas}</commandlineArgs>
+                  <commandlineArgs>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -Dsbe.output.dir=../../../target/generated-sources/sbe -Dsbe.xinclude.aware=true -Dsbe.java.generate.interfaces=true -Dsbe.decode.unknown.enum.values=true -Dsbe.validation.suppress.output=true -cp %classpath ${sbe.main} ${sbe.schemas}</commandlineArgs>
                 </configuration>
               </execution>
             </executions>

@@ -4,7 +4,10 @@
   <parent><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-parent</artifactId><version>0.1.0</version><relativePath>../../pom.xml</relativePath></parent>
   <artifactId>lucerna-protocol</artifactId>
   <description>SBE schemas, framing and result codes</description>
-  <properties><sbe.schemas>trading.xml input.xml session.xml link.xml</sbe.schemas></properties>
+  <properties>
+    <sbe.schemas>trading.xml input.xml session.xml link.xml</sbe.schemas>
+    <sbe.main>../../build/java/LayoutGenerator.java</sbe.main>
+  </properties>
   <dependencies>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>

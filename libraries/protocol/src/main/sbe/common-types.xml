@@ -1,5 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Types shared by all schemas. Template ids are unique across the schemas. -->
+<!-- Types shared by all schemas. Template ids are unique across the schemas. docs/schema-changes.md says how to
+     extend them. -->
 <types>
   <composite name="messageHeader">
     <type name="blockLength" primitiveType="uint8"/>
@@ -23,6 +24,9 @@
     <type name="length" primitiveType="uint32" maxValue="8388608"/>
     <type name="varData" primitiveType="uint8" length="0"/>
   </composite>
+  <!-- For appended fields: these read as 0 from a message of an earlier version. -->
+  <type name="OptionalInt32" primitiveType="int32" presence="optional" nullValue="0"/>
+  <type name="OptionalInt64" primitiveType="int64" presence="optional" nullValue="0"/>
   <type name="Bytes32" primitiveType="uint8" length="32"/>
   <type name="Signature" primitiveType="uint8" length="64"/>
   <type name="Symbol" primitiveType="char" length="24" characterEncoding="US-ASCII"/>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Frames between a gateway shard and an operator (170-199), and between operators outside Raft (200-219). -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="4" version="1" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="4" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <!-- STANDBY is an operator of a cluster that is not yet active; RETIRED is one whose cluster has handed off. -->
@@ -54,7 +54,7 @@
     <field name="logIndex" id="3" type="int64"/>
     <field name="position" id="4" type="int64"/>
     <field name="timeMs" id="5" type="int64"/>
-    <data name="records" id="6" type="LongBytes"/>
+    <data name="records" id="6" type="LongBytes" semanticType="OUTPUT_RECORDS"/>
   </sbe:message>
   <!-- Linearizable on the order port. On the feed port it reads some verified position. -->
   <sbe:message name="LinkQuery" id="174">
@@ -71,7 +71,7 @@
     <field name="generation" id="10" type="int32"/>
     <field name="term" id="11" type="int64"/>
     <field name="logIndex" id="12" type="int64"/>
-    <data name="reply" id="3" type="LongBytes"/>
+    <data name="reply" id="3" type="LongBytes" semanticType="OPTIONAL_MESSAGE"/>
   </sbe:message>
   <!-- The shard adopts the term, drops unreleased outputs of lower terms, and replies. -->
   <sbe:message name="WitnessRequest" id="176">
@@ -128,7 +128,7 @@
     <field name="generation" id="10" type="int32"/>
     <field name="term" id="11" type="int64"/>
     <field name="logIndex" id="12" type="int64"/>
-    <data name="records" id="2" type="LongBytes"/>
+    <data name="records" id="2" type="LongBytes" semanticType="EVENT_RECORDS"/>
   </sbe:message>
 
   <!-- ===== Peer port, within one cluster. Raft's own messages share the link ===== -->

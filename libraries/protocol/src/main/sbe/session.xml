@@ -2,7 +2,7 @@
 <!-- Frames between a client and a gateway (130-169). A frame is a uint32 length and one message. Result, the market
      and account events, and DepthReply (the conflated feed) are frames too, unchanged. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="3" version="1" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="3" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="RefusalReason" encodingType="uint8">
@@ -34,7 +34,7 @@
     </enum>
   </types>
 
-  <!-- ===== Client to gateway ===== -->
+  <!-- ===== Client to gateway (130-149) ===== -->
   <!-- A session is (keyId, slot). connectionNumber must exceed that of each earlier login of the session; Unix
        microseconds serve. proof is HMAC-SHA256, keyed by the ASCII secret, of the challenge followed by the 15 bytes
        of the fields before proof. -->
@@ -80,7 +80,7 @@
     <field name="timeMs" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- ===== Gateway to client ===== -->
+  <!-- ===== Gateway to client (150-169) ===== -->
   <!-- The first frame of a connection. -->
   <sbe:message name="Hello" id="150">
     <field name="gatewayIndex" id="1" type="uint16"/>
@@ -112,7 +112,7 @@
   <sbe:message name="ReadReply" id="154">
     <field name="readId" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
-    <data name="reply" id="3" type="LongBytes"/>
+    <data name="reply" id="3" type="LongBytes" semanticType="MESSAGE"/>
   </sbe:message>
   <sbe:message name="ReadRefused" id="155">
     <field name="readId" id="1" type="int64"/>

@@ -3,7 +3,7 @@
      lots; rates are parts per million (Ppm) or per billion (Ppb); times are log time in Unix milliseconds. Markets
      are numbered from 1. docs/trading-rules.md defines the behaviour. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="com.lucerna.exchange.protocol.sbe" id="1" version="1" byteOrder="littleEndian">
+                   package="com.lucerna.exchange.protocol.sbe" id="1" version="2" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="Side" encodingType="uint8">
@@ -522,5 +522,6 @@
     <field name="deleverageCount" id="18" type="int64"/>
     <field name="epochAnchorTimeMs" id="19" type="int64"/>
     <field name="epochLengthMs" id="20" type="int64"/>
+    <field name="adminSequence" id="21" type="OptionalInt64" sinceVersion="2"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.MalformedFrameException;
-import com.lucerna.exchange.protocol.MessageLengths;
+import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
@@ -217,7 +217,7 @@ final class GatewayConnector implements LinkListener {
     @SuppressWarnings("ReferenceEquality")
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
         try {
-            MessageLengths.checkFrame(buffer, offset, length);
+            MessageValidator.checkServerFrame(buffer, offset, length);
         } catch (MalformedFrameException exception) {
             link.close();
             onClose(link, "malformed frame: " + exception.getMessage());

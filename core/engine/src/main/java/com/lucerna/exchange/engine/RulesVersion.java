@@ -13,6 +13,11 @@ public final class RulesVersion {
 
     private RulesVersion() {}
 
+    /** Returns the latest version of the SBE schemas that the engine accepts and emits under these rules. */
+    public static int getMessageVersion(int rulesVersion) {
+        return rulesVersion < V3 ? 1 : 2;
+    }
+
     public static boolean isSupported(int rulesVersion) {
         return rulesVersion >= OLDEST && rulesVersion <= CURRENT;
     }

@@ -10,6 +10,9 @@ import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.MessageValidator;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
@@ -256,12 +259,12 @@ public final class GatewayShard implements Agent {
         }
 
         private void dispatchFrame(ClientConnection client, DirectBuffer buffer, int offset, int length) {
-            String defect = MessageShapes.CLIENT_FRAMES.findDefect(buffer, offset, length);
+            String defect = MessageValidator.findRequestDefect(MessageRole.CLIENT_FRAME, buffer, offset, length);
             if (defect != null) {
                 if (client.state == ClientConnection.State.AWAITING_LOGIN
                         && length >= Messages.HEADER_BYTES
                         && Messages.getTemplateId(buffer, offset) == LoginDecoder.TEMPLATE_ID
-                        && Messages.getVersion(buffer, offset) != LoginDecoder.SCHEMA_VERSION) {
+                        && !MessageVersions.isSupported(Messages.getVersion(buffer, offset))) {
                     sessions.rejectLogin(client, LoginStatus.UNSUPPORTED_VERSION, 0);
                     return;
                 }

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.Feeds;
+import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.MessageValidator;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
@@ -90,7 +93,9 @@ final class ReadService {
         DirectBuffer buffer = read.buffer();
         int offset = read.limit() + ReadDecoder.queryHeaderLength();
         int length = read.queryLength();
-        if (length > MAX_QUERY_BYTES || MessageShapes.QUERIES.findDefect(buffer, offset, length) != null) {
+        if (length > MAX_QUERY_BYTES
+                || !MessageValidator.isValidRequest(
+                        MessageRole.QUERY, MessageVersions.LATEST, buffer, offset, length)) {
             sendError(client, read.readId(), ResultCode.MALFORMED);
         } else if (isPrivate(Messages.getTemplateId(buffer, offset)) && !ScopesDecoder.read(client.scopes)) {
             sendError(client, read.readId(), ResultCode.NOT_PERMITTED);

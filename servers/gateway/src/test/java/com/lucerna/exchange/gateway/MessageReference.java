@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway;
 
+import com.lucerna.exchange.protocol.MessageWriter;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ final class MessageReference {
                             .suppressOutput(true)
                             .build());
         }
-        text.append("\n## Messages of schema %d, version %d\n".formatted(schema.id(), schema.version()));
+        text.append("\n## Messages of schema %d\n".formatted(schema.id()));
         for (Message message : schema.messages().stream()
                 .sorted(Comparator.comparingInt(Message::id))
                 .toList()) {
@@ -68,7 +69,7 @@ final class MessageReference {
                             message.blockLength(),
                             message.id(),
                             schema.id(),
-                            schema.version(),
+                            MessageWriter.getHeader(message.id()) >>> 24,
                             comments.containsKey(message.name()) ? " " + comments.get(message.name()) : ""));
             if (!message.fields().isEmpty()) {
                 text.append("\n| Offset | Field | Type |\n| --- | --- | --- |\n");
@@ -86,7 +87,11 @@ final class MessageReference {
             } else if (field.type() instanceof CompositeType data) {
                 appendRow("next", name, describeType(data.getType("length")) + " length, then bytes");
             } else {
-                appendRow((prefix.isEmpty() ? "" : "+") + field.computedOffset(), name, describeType(field.type()));
+                appendRow(
+                        (prefix.isEmpty() ? "" : "+") + field.computedOffset(),
+                        name,
+                        describeType(field.type())
+                                + (field.sinceVersion() > 1 ? ", since version " + field.sinceVersion() : ""));
             }
         }
     }

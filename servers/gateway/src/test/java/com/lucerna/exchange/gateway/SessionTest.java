@@ -10,6 +10,7 @@ import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
@@ -57,7 +58,7 @@ class SessionTest {
     void rejectsLoginOfAnotherVersion() {
         var client = new TestClient(fixture);
         byte[] login = client.encodeLogin(ShardFixture.KEY);
-        login[MessageHeaderDecoder.versionEncodingOffset()]++;
+        login[MessageHeaderDecoder.versionEncodingOffset()] = MessageVersions.LATEST + 1;
         client.send(login);
         assertThat(client.takeReceived()).containsExactly("login UNSUPPORTED_VERSION");
     }

@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -98,8 +99,7 @@ final class Administration {
     }
 
     private ResultCode executeCommand(int senderKeyId, long message) {
-        return switch (MessageFormat.classifyMessage(
-                MessageFormat.Role.ADMIN_COMMAND, message, WireFields.ITEM_LENGTH.get(message))) {
+        return switch (input.classifyMessage(MessageRole.ADMIN_COMMAND, message, WireFields.ITEM_LENGTH.get(message))) {
             case SetAccountDecoder.TEMPLATE_ID -> setAccount(input.wrapDecoder(new SetAccountDecoder(), message));
             case IssueKeyDecoder.TEMPLATE_ID -> issueKey(input.wrapDecoder(new IssueKeyDecoder(), message));
             case RevokeKeyDecoder.TEMPLATE_ID ->

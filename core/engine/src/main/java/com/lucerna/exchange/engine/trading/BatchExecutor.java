@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
@@ -40,7 +41,7 @@ public final class BatchExecutor {
 
     public BatchExecutor(ExchangeState state, SignatureVerifier verifier) {
         this.state = state;
-        input = new InputBuffer(state.store);
+        input = new InputBuffer(state);
         prefetcher = new InputPrefetcher(state, input);
         events = new EventWriter(state);
         CommandResult result = new CommandResult();
@@ -121,7 +122,7 @@ public final class BatchExecutor {
     }
 
     private void executeInput(long message) {
-        switch (MessageFormat.classifyMessage(MessageFormat.Role.INPUT, message, WireFields.ITEM_LENGTH.get(message))) {
+        switch (input.classifyMessage(MessageRole.INPUT, message, WireFields.ITEM_LENGTH.get(message))) {
             case RequestsInputDecoder.TEMPLATE_ID -> sequencer.handleRequests(message, shardId);
             case SourceInputDecoder.TEMPLATE_ID ->
                 shardId = input.wrapDecoder(source, message).shardId();

@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
@@ -85,9 +86,8 @@ final class CommandDispatcher {
     }
 
     ResultCode executeCommand(long session, long message) {
-        int templateId =
-                MessageFormat.classifyMessage(MessageFormat.Role.COMMAND, message, WireFields.ITEM_LENGTH.get(message));
-        if (templateId == MessageFormat.MALFORMED) {
+        int templateId = input.classifyMessage(MessageRole.COMMAND, message, WireFields.ITEM_LENGTH.get(message));
+        if (templateId == InputBuffer.MALFORMED) {
             return ResultCode.MALFORMED;
         }
         int accountId = SessionRecord.ACCOUNT_ID.get(session);

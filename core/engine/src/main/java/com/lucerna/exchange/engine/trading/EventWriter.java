@@ -4,6 +4,7 @@ import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -15,6 +16,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
@@ -45,12 +47,13 @@ final class EventWriter {
     /** Exceeds the threshold by more than the longest record. */
     private static final int BUFFER_BYTES = 8 << 10;
 
-    private static final int RESULT_HEADER = MessageFormat.packHeader(new ResultEncoder());
-    private static final int BOOK_EVENT_HEADER = MessageFormat.packHeader(new BookEventEncoder());
-    private static final int TRADE_EVENT_HEADER = MessageFormat.packHeader(new TradeEventEncoder());
-    private static final int ORDER_EVENT_HEADER = MessageFormat.packHeader(new OrderEventEncoder());
-    private static final int FILL_EVENT_HEADER = MessageFormat.packHeader(new FillEventEncoder());
+    private static final int RESULT_HEADER = MessageWriter.getHeader(ResultEncoder.TEMPLATE_ID);
+    private static final int BOOK_EVENT_HEADER = MessageWriter.getHeader(BookEventEncoder.TEMPLATE_ID);
+    private static final int TRADE_EVENT_HEADER = MessageWriter.getHeader(TradeEventEncoder.TEMPLATE_ID);
+    private static final int ORDER_EVENT_HEADER = MessageWriter.getHeader(OrderEventEncoder.TEMPLATE_ID);
+    private static final int FILL_EVENT_HEADER = MessageWriter.getHeader(FillEventEncoder.TEMPLATE_ID);
 
+    private final ExchangeState state;
     private final long global;
     private final long accountsAddress;
     private final long bufferAddress;
@@ -64,6 +67,7 @@ final class EventWriter {
     private long endAddress;
 
     EventWriter(ExchangeState state) {
+        this.state = state;
         global = state.global;
         accountTable = state.accounts.table;
         accountsAddress = accountTable.getAddress();
@@ -79,7 +83,10 @@ final class EventWriter {
 
     /** Passes the buffered records to the output. It must end each batch. */
     void flushRecords() {
-        output.appendRecords(bufferAddress, (int) (endAddress - bufferAddress));
+        int version = RulesVersion.getMessageVersion(state.getRulesVersion());
+        output.appendRecords(
+                bufferAddress,
+                MessageVersions.downgradeRecords(buffer, 0, (int) (endAddress - bufferAddress), version));
         endAddress = bufferAddress;
     }
 

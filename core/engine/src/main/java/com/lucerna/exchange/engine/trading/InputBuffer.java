@@ -2,11 +2,14 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Region;
-import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
+import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.Messages;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
@@ -15,16 +18,20 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** An off-heap copy of the batch or query in progress, in which a message is passed as the address of its header. */
 final class InputBuffer {
+    static final int MALFORMED = -1;
+
     /** Lets the prefetcher read a block and a text that the end of a malformed list cuts off. */
     private static final int SLACK_BYTES = 512;
 
+    private final ExchangeState state;
     private final Region region;
     private final long clientOrderId;
     private final long address;
     private final UnsafeBuffer bytes = new UnsafeBuffer(0, 0);
 
-    InputBuffer(Store store) {
-        region = store.createRegion("input buffer", 1L << Integer.SIZE);
+    InputBuffer(ExchangeState state) {
+        this.state = state;
+        region = state.store.createRegion("input buffer", 1L << Integer.SIZE);
         clientOrderId = region.appendBytes(SLACK_BYTES);
         address = region.appendBytes(SLACK_BYTES);
     }
@@ -35,6 +42,14 @@ final class InputBuffer {
         bytes.wrap(address, length);
         source.getBytes(offset, bytes, 0, length);
         return address;
+    }
+
+    /** Returns the template id of a message that is well formed under the rules in force, or {@link #MALFORMED}. */
+    int classifyMessage(MessageRole role, long message, int length) {
+        int maxVersion = RulesVersion.getMessageVersion(state.getRulesVersion());
+        return MessageValidator.isValidRequest(role, maxVersion, bytes, (int) (message - address), length)
+                ? WireFields.TEMPLATE_ID.get(message)
+                : MALFORMED;
     }
 
     /** Points {@code decoder} at a well-formed message, and returns it. */

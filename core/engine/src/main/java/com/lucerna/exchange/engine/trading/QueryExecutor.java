@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
@@ -30,7 +31,7 @@ public final class QueryExecutor {
 
     public QueryExecutor(ExchangeState state) {
         this.state = state;
-        input = new InputBuffer(state.store);
+        input = new InputBuffer(state);
         summaries = new SummaryQueries(state, reply);
         orderQueries = new OrderQueries(state, input, reply);
         bookQueries = new BookQueries(state, reply);
@@ -42,8 +43,7 @@ public final class QueryExecutor {
 
         long message = input.loadBytes(query, offset, length);
         reply.setTarget(target, targetOffset);
-        MessageEncoderFlyweight encoder = switch (MessageFormat.classifyMessage(
-                MessageFormat.Role.QUERY, message, length)) {
+        MessageEncoderFlyweight encoder = switch (input.classifyMessage(MessageRole.QUERY, message, length)) {
             case AccountQueryDecoder.TEMPLATE_ID ->
                 state.accounts.hasAccount(accountId)
                         ? summaries.describeAccount(accountId)

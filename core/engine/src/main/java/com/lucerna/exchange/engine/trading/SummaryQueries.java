@@ -126,7 +126,8 @@ final class SummaryQueries {
                 .bankruptcyCount(GlobalRecord.BANKRUPTCY_COUNT.get(global))
                 .deleverageCount(GlobalRecord.DELEVERAGE_COUNT.get(global))
                 .epochAnchorTimeMs(GlobalRecord.EPOCH_ANCHOR_TIME_MS.get(global))
-                .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global));
+                .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global))
+                .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global));
     }
 
     private static void describeMarket(Market market, MarketsReplyEncoder.MarketsEncoder row) {

@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
-import com.lucerna.exchange.protocol.MessageLengths;
+import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
@@ -251,7 +251,7 @@ public final class OperatorLink {
                 return;
             }
             try {
-                MessageLengths.checkFrame(buffer, offset, length);
+                MessageValidator.checkServerFrame(buffer, offset, length);
             } catch (MalformedFrameException e) {
                 disconnect("malformed frame: " + e.getMessage());
                 return;

@@ -75,7 +75,7 @@ final class Administration {
     }
 
     private void runCommand(int senderKeyId, EncodedMessage message) {
-        switch (MessageValidator.decodeWellFormed(message)) {
+        switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
             case SetAccountDecoder command -> setAccount(command);
             case IssueKeyDecoder command -> issueKey(command);
             case RevokeKeyDecoder command -> revokeKey(senderKeyId, command.keyId());

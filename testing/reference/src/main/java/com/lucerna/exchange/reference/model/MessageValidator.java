@@ -2,14 +2,19 @@ package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.GroupSizeEncodingDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
@@ -17,9 +22,18 @@ import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
+import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
+import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -36,20 +50,22 @@ final class MessageValidator {
     private MessageValidator() {}
 
     /** Returns a decoder at the start of the message, or null unless the message is well formed. */
-    static @Nullable MessageDecoderFlyweight decodeWellFormed(EncodedMessage message) {
+    static @Nullable MessageDecoderFlyweight decodeWellFormed(EncodedMessage message, int rulesVersion) {
         if (message.getLength() < Messages.HEADER_BYTES) {
             return null;
         }
         MessageDecoderFlyweight decoder = message.createDecoder();
         DirectBuffer buffer = message.getBuffer();
+        int version = Messages.getVersion(buffer, 0);
         if (decoder == null
                 || Messages.getSchemaId(buffer, 0) != decoder.sbeSchemaId()
-                || Messages.getVersion(buffer, 0) != decoder.sbeSchemaVersion()
-                || Messages.getBlockLength(buffer, 0) != decoder.sbeBlockLength()) {
+                || version < 1
+                || version > (rulesVersion < 3 ? 1 : 2)
+                || Messages.getBlockLength(buffer, 0) != getBlockLength(decoder, version)) {
             return null;
         }
         try {
-            int tailOffset = Messages.HEADER_BYTES + decoder.sbeBlockLength();
+            int tailOffset = Messages.HEADER_BYTES + getBlockLength(decoder, version);
             boolean isWellFormed = tailOffset + measureTail(decoder, buffer, tailOffset) == message.getLength()
                     && hasDefinedValues(decoder);
             return isWellFormed ? decoder : null;
@@ -57,6 +73,34 @@ final class MessageValidator {
             // The message ends inside its block or inside the header of its group or variable-length field.
             return null;
         }
+    }
+
+    private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
+        if (version > 1) {
+            return decoder.sbeBlockLength();
+        }
+        return switch (decoder) {
+            case AccountQueryDecoder _, ExchangeQueryDecoder _, ReportPricesDecoder _ -> 0;
+            case SetWithdrawalsPausedDecoder _ -> 1;
+            case MarketsQueryDecoder _, ShardLostInputDecoder _, SourceInputDecoder _ -> 2;
+            case MassCancelDecoder _, SetMarketModeDecoder _ -> 3;
+            case BookQueryDecoder _, DepthQueryDecoder _, OrdersQueryDecoder _, RevokeKeyDecoder _ -> 4;
+            case CancelOrderDecoder _, OrderQueryDecoder _, SetDisconnectGraceDecoder _, WithdrawDecoder _ -> 8;
+            case DisconnectInputDecoder _, IssueKeyDecoder _ -> 9;
+            case SetDeadManSwitchDecoder _, SettleFundingDecoder _ -> 10;
+            case SetAccountDecoder _ -> 12;
+            case SetEpochScheduleDecoder _ -> 16;
+            case DepositInputDecoder _ -> 20;
+            case PlaceOrderDecoder _ -> 22;
+            case LoginInputDecoder _ -> 23;
+            case AmendOrderDecoder _ -> 24;
+            case RequestsInputDecoder _ -> 30;
+            case PlaceConditionalOrderDecoder _ -> 39;
+            case AdministerDecoder _ -> 72;
+            case SetMarketDecoder _ -> 130;
+            // Not a request of version 1.
+            default -> -1;
+        };
     }
 
     /** Returns the declared length of the group or variable-length field after the block, or -1 for a wrong group. */

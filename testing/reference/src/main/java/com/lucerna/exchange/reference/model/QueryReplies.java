@@ -48,7 +48,7 @@ final class QueryReplies {
     EncodedMessage answerQuery(int accountId, EncodedMessage message, int rulesVersion) {
         MessageEncoderFlyweight reply;
         try {
-            reply = switch (MessageValidator.decodeWellFormed(message)) {
+            reply = switch (MessageValidator.decodeWellFormed(message, rulesVersion)) {
                 case AccountQueryDecoder _ -> describeAccount(state.getAccount(accountId));
                 case OrdersQueryDecoder query -> listOrders(accountId, query);
                 case OrderQueryDecoder query -> {
@@ -291,7 +291,8 @@ final class QueryReplies {
                 .bankruptcyCount(state.bankruptcyCount)
                 .deleverageCount(state.deleverageCount)
                 .epochAnchorTimeMs(state.epochAnchorTimeMs)
-                .epochLengthMs(state.epochLengthMs);
+                .epochLengthMs(state.epochLengthMs)
+                .adminSequence(state.adminSequence);
     }
 
     private static List<Order> selectPage(

@@ -4,8 +4,10 @@ import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
@@ -27,9 +29,11 @@ import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A second implementation of docs/trading-rules.md, written for clarity and sharing no logic with the production engine.
@@ -71,13 +75,16 @@ public final class ReferenceEngine implements BatchExecutor {
         riskScan.runSlice();
         registry.forgetClosedOrders();
         ledger.checkInvariants();
-        return events.drainRecords();
+        byte[] records = events.drainRecords();
+        int version = RulesVersion.getMessageVersion(state.rulesVersion);
+        return Arrays.copyOf(
+                records, MessageVersions.downgradeRecords(new UnsafeBuffer(records), 0, records.length, version));
     }
 
     private void executeInputs(List<EncodedMessage> inputs) {
         int shardId = 0;
         for (EncodedMessage message : inputs) {
-            switch (MessageValidator.decodeWellFormed(message)) {
+            switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
                 case SourceInputDecoder input -> shardId = input.shardId();
                 case LoginInputDecoder input -> sessions.handleLogin(shardId, input);
                 case RequestsInputDecoder input -> sessions.handleRequests(shardId, input, this::executeCommand);
@@ -93,7 +100,7 @@ public final class ReferenceEngine implements BatchExecutor {
 
     private Outcome executeCommand(ExchangeState.Key key, EncodedMessage message) {
         try {
-            return switch (MessageValidator.decodeWellFormed(message)) {
+            return switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
                 case PlaceOrderDecoder command ->
                     orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
                 case PlaceConditionalOrderDecoder command ->

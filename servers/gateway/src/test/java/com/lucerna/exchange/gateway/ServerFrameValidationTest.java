@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageDecoders;
-import com.lucerna.exchange.protocol.MessageLengths;
+import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
@@ -26,7 +26,7 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-final class MessageLengthsTest {
+final class ServerFrameValidationTest {
     private static final List<byte[]> MESSAGES = List.of(
             encode(new OrderEventEncoder(), event -> event.clientOrderId("a")),
             encode(
@@ -79,7 +79,7 @@ final class MessageLengthsTest {
 
     private static void checkReply(byte[] message) {
         byte[] frame = TestOperator.encodeReply(1, 1, message);
-        MessageLengths.checkFrame(new UnsafeBuffer(frame), 0, frame.length);
+        MessageValidator.checkServerFrame(new UnsafeBuffer(frame), 0, frame.length);
     }
 
     /** Returns 0 for a message without groups and variable-length fields. */
