@@ -3,7 +3,7 @@ package com.lucerna.exchange.operator;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.operator.snapshot.SnapshotSettings;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.telemetry.Metrics;

@@ -8,9 +8,14 @@ import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.feed.FeedAgent;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.snapshot.RegistryPoller;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.SnapshotAgent;
-import com.lucerna.exchange.operator.snapshot.SnapshotContext;
+import com.lucerna.exchange.operator.snapshot.SnapshotCallbacks;
+import com.lucerna.exchange.operator.snapshot.certification.MemberKey;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryPoller;
+import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
+import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.transport.OffloadedNetwork;
 import java.util.Collections;
@@ -74,22 +79,23 @@ public final class OperatorNode {
 
     private static SnapshotAgent createSnapshotAgent(
             OperatorSpec spec, OperatorEnvironment environment, AtomicBoolean isLogSpaceLow) {
-        return new SnapshotAgent(new SnapshotContext(
+        var lineage = new ClusterLineage(
                 spec.exchange().exchangeId(),
                 DeploymentIdentities.describeCluster(spec.cluster()),
-                spec.sourceCluster() == null ? null : DeploymentIdentities.describeCluster(spec.sourceCluster()),
-                spec.operatorId(),
-                environment.signingKey(),
+                spec.sourceCluster() == null ? null : DeploymentIdentities.describeCluster(spec.sourceCluster()));
+        SnapshotSettings settings = environment.snapshotSettings();
+        return new SnapshotAgent(
+                new SnapshotStore(environment.snapshotVolume(), lineage, settings.ioBlockKib()),
+                new MemberKey(spec.operatorId(), environment.signingKey()),
                 environment.networkFactory().apply(AgentRole.SNAPSHOT),
-                environment.snapshotVolume(),
+                new RegistryAccess(environment.registry(), environment.registryExecutor()),
+                new SnapshotCallbacks(
+                        rulesVersion -> Engines.startRestore(SIGNATURE_VERIFIER, rulesVersion),
+                        isLogSpaceLow::get,
+                        environment.getWaker(AgentRole.SNAPSHOT)),
+                settings,
                 environment.nanoClock(),
-                environment.registry(),
-                environment.registryExecutor(),
-                rulesVersion -> Engines.startRestore(SIGNATURE_VERIFIER, rulesVersion),
-                isLogSpaceLow::get,
-                environment.getWaker(AgentRole.SNAPSHOT),
-                environment.metrics(),
-                environment.snapshotSettings()));
+                environment.metrics());
     }
 
     public Map<AgentRole, Agent> getAgents() {

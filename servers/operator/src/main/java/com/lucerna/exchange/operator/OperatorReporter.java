@@ -154,6 +154,9 @@ final class OperatorReporter {
         for (int peerId : consensus.verifier.listDisagreeingOperators()) {
             alarms.add("Operator id=" + peerId + " reports another output hash.");
         }
+        for (String fileName : consensus.snapshots.getStatus().damagedFiles()) {
+            alarms.add("The snapshot file=" + fileName + " was damaged; check this operator's disk.");
+        }
         if (consensus.logSpace.isClosedToPins()) {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " until a checkpoint is signed.");
         }

@@ -9,7 +9,7 @@ import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.snapshot.SnapshotSettings;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.HttpRegistry;

@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.snapshot.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.storage.DirectVolume;
 import com.lucerna.exchange.storage.OfflineLogReader;

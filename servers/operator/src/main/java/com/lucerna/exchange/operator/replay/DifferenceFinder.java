@@ -2,7 +2,7 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.engine.StateChunks;
 import com.lucerna.exchange.engine.StateRecord;
-import com.lucerna.exchange.operator.snapshot.ChunkDescriptor;
+import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.LogEntry;
 import java.io.PrintWriter;

@@ -12,7 +12,7 @@ import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.snapshot.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.settlement.DeploymentIdentities;

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.operator.service;
 
+import java.util.List;
+import java.util.Objects;
+
 /**
  * The progress of a {@link SnapshotService}. An epoch of 0 means none.
  *
@@ -16,6 +19,7 @@ package com.lucerna.exchange.operator.service;
  * @param lastSaveDurationMs the time from the freeze until the newest snapshot was durable
  * @param certifiedPosition the input position of {@code certifiedEpoch}
  * @param loadingPosition the input position of the snapshot that is being loaded, or 0
+ * @param damagedFiles the snapshot files that this process has found damaged, repaired or not
  * @param successorGeneration the latest generation that is known to have taken over from this cluster, or 0
  */
 public record SnapshotStatus(
@@ -31,6 +35,12 @@ public record SnapshotStatus(
         long certifiedPosition,
         long loadingPosition,
         int successorGeneration,
-        boolean isSaving) {
-    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
+        boolean isSaving,
+        List<String> damagedFiles) {
+    public static final SnapshotStatus EMPTY = new SnapshotStatus(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, List.of());
+
+    public SnapshotStatus {
+        // The report of an earlier release lacks the field.
+        damagedFiles = List.copyOf(Objects.requireNonNullElse(damagedFiles, List.of()));
+    }
 }

@@ -8,8 +8,24 @@ import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.certification.Certifier;
+import com.lucerna.exchange.operator.snapshot.certification.MemberKey;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
+import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryPublisher;
+import com.lucerna.exchange.operator.snapshot.restore.SnapshotRestorer;
+import com.lucerna.exchange.operator.snapshot.save.SnapshotSaver;
+import com.lucerna.exchange.operator.snapshot.save.SnapshotServer;
+import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
+import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
+import com.lucerna.exchange.operator.snapshot.store.SuccessorMarker;
 import com.lucerna.exchange.telemetry.Counter;
+import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.Network;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -24,6 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
+import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,11 +53,14 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private static final int COMMAND_CAPACITY = 256;
     private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final SnapshotContext context;
+    private final Network network;
+    private final SnapshotCallbacks callbacks;
+    private final NanoClock clock;
     private final ManyToOneConcurrentArrayQueue<Runnable> commands =
             new ManyToOneConcurrentArrayQueue<>(COMMAND_CAPACITY);
     private final List<SnapshotPeer> peers = new ArrayList<>();
     private final SnapshotStore store;
+    private final ClusterLineage lineage;
     private final SuccessorMarker successor;
     private final SnapshotServer server;
     private final Certifier certifier;
@@ -59,28 +79,36 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private long nextUpdateNs;
     private boolean isUpdateNeeded = true;
 
-    public SnapshotAgent(SnapshotContext context) {
-        this.context = context;
-        var io = new BlockIo(context.settings().ioBlockKib());
-        var files = new SnapshotFiles(context.volume(), io);
-        store = new SnapshotStore(context, files);
-        successor = new SuccessorMarker(context.volume(), files);
-
-        certifier = new Certifier(context, store, peers);
-        publisher = new RegistryPublisher(context, store, certifier);
-        saver = new SnapshotSaver(context, store, certifier);
-        server = new SnapshotServer(context, store, saver, io);
-        restorer = new SnapshotRestorer(context, store, io, peers, publisher);
-        ioErrorCount = context.metrics().createCounter("snapshot_io_errors", "I/O errors on the snapshot volume");
-        for (ClusterMember member : context.cluster().members()) {
-            if (member.id() == context.operatorId()) {
-                context.network()
-                        .listen(new InetSocketAddress(member.host(), member.snapshotPort()), LinkKind.INTERNAL, server);
+    /** Listens on the snapshot port of {@code network}, which this agent alone uses. */
+    public SnapshotAgent(
+            SnapshotStore store,
+            MemberKey key,
+            Network network,
+            RegistryAccess registry,
+            SnapshotCallbacks callbacks,
+            SnapshotSettings settings,
+            NanoClock clock,
+            Metrics metrics) {
+        this.store = store;
+        lineage = store.getLineage();
+        this.network = network;
+        this.callbacks = callbacks;
+        this.clock = clock;
+        successor = new SuccessorMarker(store.getVolume(), store.openFiles());
+        certifier = new Certifier(key, store, peers);
+        publisher = new RegistryPublisher(registry, clock, store, certifier);
+        saver = new SnapshotSaver(clock, settings, metrics, store, certifier);
+        server = new SnapshotServer(clock, settings, metrics, store, saver);
+        restorer = new SnapshotRestorer(clock, settings, callbacks.restorerFactory(), store, peers, publisher);
+        ioErrorCount = metrics.createCounter("snapshot_io_errors", "I/O errors on the snapshot volume");
+        for (ClusterMember member : lineage.cluster().members()) {
+            if (member.id() == key.operatorId()) {
+                network.listen(new InetSocketAddress(member.host(), member.snapshotPort()), LinkKind.INTERNAL, server);
             } else {
-                addPeer(context.cluster(), member);
+                addPeer(lineage.cluster(), member);
             }
         }
-        ClusterDescription source = context.sourceCluster();
+        ClusterDescription source = lineage.sourceCluster();
         if (source != null) {
             source.members().forEach(member -> addPeer(source, member));
         }
@@ -130,7 +158,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     @Override
     public void saveSuccessor(int generation) {
         successor.setGeneration(generation);
-        context.wakeAgent().run();
+        callbacks.wakeAgent().run();
     }
 
     @Override
@@ -147,13 +175,13 @@ public final class SnapshotAgent implements Agent, SnapshotService {
 
     @Override
     public int doWork() {
-        int workCount = context.network().poll();
+        int workCount = network.poll();
         try {
             workCount += runNextCommand() + advanceSave() + advanceRestore() + server.doWork();
             isUpdateNeeded |= publisher.advanceRound();
             maintainLinks();
             if (isUpdateNeeded
-                    || context.clock().nanoTime() >= nextUpdateNs
+                    || clock.nanoTime() >= nextUpdateNs
                     || signablePosition.getAcquire() >= certifier.getNextSignablePosition()) {
                 updateCheckpoints();
             }
@@ -184,22 +212,25 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     private void addPeer(ClusterDescription cluster, ClusterMember member) {
-        peers.add(new SnapshotPeer(context, cluster.generation(), member, new SnapshotPeer.Listener() {
-            @Override
-            public void onSummaryChange() {
-                isUpdateNeeded = true;
-            }
+        boolean isInOwnCluster = cluster.generation() == lineage.cluster().generation();
+        peers.add(new SnapshotPeer(
+                network, clock, isInOwnCluster, cluster.generation(), member, new SnapshotPeer.Listener() {
+                    @Override
+                    public void onSummaryChange() {
+                        isUpdateNeeded = true;
+                    }
 
-            @Override
-            public void onReply(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
-                restorer.receiveReply(peer, frame, buffer, offset, length);
-            }
-        }));
+                    @Override
+                    public void onReply(
+                            SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
+                        restorer.receiveReply(peer, frame, buffer, offset, length);
+                    }
+                }));
     }
 
     private boolean offerCommand(Runnable command) {
         boolean isAccepted = !isClosed && commands.offer(command);
-        context.wakeAgent().run();
+        callbacks.wakeAgent().run();
         return isAccepted;
     }
 
@@ -259,7 +290,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
 
     private void updateCheckpoints() {
         isUpdateNeeded = false;
-        nextUpdateNs = context.clock().nanoTime() + UPDATE_INTERVAL_NS;
+        nextUpdateNs = clock.nanoTime() + UPDATE_INTERVAL_NS;
         try {
             // Deleting comes first so that it can free the space that a certificate needs.
             Set<Long> pinnedEpochs = new TreeSet<>(server.getPinnedEpochs());
@@ -280,23 +311,23 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         store.getManifests().stream()
                 .filter(manifest ->
                         store.isCertified(manifest.getCheckpoint()) && isHeldByMajority(manifest.getCheckpoint()))
-                .skip(context.isLogSpaceLow().getAsBoolean() ? 0 : 1)
+                .skip(callbacks.isLogSpaceLow().getAsBoolean() ? 0 : 1)
                 .findFirst()
                 .ifPresent(manifest -> prunableIndex = Math.max(
-                        prunableIndex, context.getLogIndex(manifest.header().address())));
+                        prunableIndex, lineage.getLogIndex(manifest.header().address())));
     }
 
     private boolean isHeldByMajority(Checkpoint checkpoint) {
         long peerCount = peers.stream()
                 .filter(peer -> peer.isInOwnCluster() && peer.getSummary().hasSnapshot(checkpoint))
                 .count();
-        return peerCount + 1 >= context.cluster().getMajorityCount();
+        return peerCount + 1 >= lineage.cluster().getMajorityCount();
     }
 
     /** Once this cluster has signed a checkpoint, it needs nothing from the cluster that it replaced. */
     private void disconnectRetiredSource() {
         if (store.findLatestCertified()
-                .filter(latest -> latest.generation() >= context.cluster().generation())
+                .filter(latest -> latest.generation() >= lineage.cluster().generation())
                 .isPresent()) {
             peers.stream().filter(peer -> !peer.isInOwnCluster()).forEach(SnapshotPeer::closeLink);
             peers.removeIf(peer -> !peer.isInOwnCluster());
@@ -318,6 +349,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
                 store.findLatestCertified().map(Checkpoint::inputPosition).orElse(0L),
                 restorer.getLoadingPosition(),
                 successor.getGeneration(),
-                saver.isSaving());
+                saver.isSaving(),
+                store.listDamagedFiles());
     }
 }

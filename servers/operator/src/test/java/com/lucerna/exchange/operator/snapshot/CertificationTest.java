@@ -6,6 +6,9 @@ import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.snapshot.SnapshotCluster.Node;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryPoller;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.storage.MemoryVolume;
@@ -35,7 +38,7 @@ class CertificationTest {
         assertThat(node.getStatus())
                 .usingRecursiveComparison()
                 .ignoringFields("lastSaveDurationMs", "lastSnapshotBytes")
-                .isEqualTo(new SnapshotStatus(3, 3, 3, 3, 3, 0, 300, 0, 0, 3, 0, 0, false));
+                .isEqualTo(new SnapshotStatus(3, 3, 3, 3, 3, 0, 300, 0, 0, 3, 0, 0, false, List.of()));
         WithdrawalProof proof =
                 cluster.registry.findWithdrawalProof(SyntheticState.ACCOUNT_ID).orElseThrow();
         assertThat(cluster.registry.claimWithdrawal(proof).paidAmount()).isEqualTo(3);

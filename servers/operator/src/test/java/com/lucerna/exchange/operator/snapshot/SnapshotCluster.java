@@ -10,6 +10,11 @@ import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.certification.MemberKey;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
+import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
+import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.EntryKind;
@@ -67,22 +72,21 @@ final class SnapshotCluster implements AutoCloseable {
 
         void startAgent() {
             network = networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, generation, id));
-            agent = new SnapshotAgent(new SnapshotContext(
-                    EXCHANGE_ID,
-                    describeCluster(generation),
-                    generation == 1 ? null : describeCluster(generation - 1),
-                    id,
-                    createKey(generation, id),
+            agent = new SnapshotAgent(
+                    new SnapshotStore(
+                            volume,
+                            new ClusterLineage(
+                                    EXCHANGE_ID,
+                                    describeCluster(generation),
+                                    generation == 1 ? null : describeCluster(generation - 1)),
+                            SETTINGS.ioBlockKib()),
+                    new MemberKey(id, createKey(generation, id)),
                     network,
-                    volume,
+                    new RegistryAccess(createRegistryClient(), Runnable::run),
+                    new SnapshotCallbacks(_ -> restorer = new SyntheticState.Restorer(), () -> isLogSpaceLow, () -> {}),
+                    SETTINGS,
                     () -> nowNs,
-                    createRegistryClient(),
-                    Runnable::run,
-                    _ -> restorer = new SyntheticState.Restorer(),
-                    () -> isLogSpaceLow,
-                    () -> {},
-                    new Metrics(),
-                    SETTINGS));
+                    new Metrics());
             agent.setSignablePosition(Long.MAX_VALUE);
         }
 

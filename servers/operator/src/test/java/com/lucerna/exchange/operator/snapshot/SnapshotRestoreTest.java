@@ -6,6 +6,9 @@ import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.snapshot.SnapshotCluster.Node;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.storage.MemoryVolume;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
@@ -181,6 +184,8 @@ class SnapshotRestoreTest {
         IntStream.range(1, 30).forEach(index -> damageChunk(nodes.get(1), 1, index));
         IntStream.range(30, 60).forEach(index -> damageChunk(nodes.get(2), 1, index));
         assertRestores(node, new RestoreRequest(100, 0), 1, 1000);
+        assertThat(node.getStatus().damagedFiles()).isEmpty();
+        assertThat(nodes.get(1).getStatus().damagedFiles()).containsExactly("epoch-0000000001.chunks");
     }
 
     @Test
@@ -189,6 +194,8 @@ class SnapshotRestoreTest {
         damageChunk(node, 1, 0);
         damageChunk(node, 1, 40);
         assertRestores(node, ANY_SNAPSHOT, 1, 500);
+        assertThat(node.getStatus().damagedFiles()).containsExactly("epoch-0000000001.chunks");
+        assertThat(nodes.get(1).getStatus().damagedFiles()).isEmpty();
         nodes.get(1).killAgent();
         nodes.get(2).killAgent();
         assertRestores(node, ANY_SNAPSHOT, 1, 500);
@@ -211,6 +218,7 @@ class SnapshotRestoreTest {
         }
         node.restartAgent();
         assertRestores(node, new RestoreRequest(100, 0), 1, 1000);
+        assertThat(node.getStatus().damagedFiles()).containsExactly("epoch-0000000001" + extension);
     }
 
     @Test
@@ -261,6 +269,23 @@ class SnapshotRestoreTest {
         assertThat(successor.getStatus().reproducedEpoch()).isEqualTo(2);
         assertThat(successor.getStatus().prunableIndex()).isEqualTo(200);
         assertThat(successor.getStatus().signedEpoch()).isZero();
+    }
+
+    @Test
+    void standbyKeepsTheSnapshotOfItsPrunedLogThroughTwoReloadsFromTheSource() {
+        cluster.completeEpoch(1);
+        List<Node> standbys = cluster.startGeneration(2);
+        cluster.completeEpoch(2);
+        Node standby = standbys.getFirst();
+        assertThat(standby.getStatus().prunableIndex()).isEqualTo(200);
+        for (int epoch : List.of(3, 4)) {
+            nodes.subList(0, 3).forEach(source -> source.saveState(epoch, epoch));
+            cluster.runFor(1000);
+            standbys.forEach(member -> assertRestores(member, new RestoreRequest(0, epoch), epoch, 1000));
+        }
+        standby.restartAgent();
+        assertRestores(standby, new RestoreRequest(200, 0), 2, 1000);
+        assertRestores(standby, new RestoreRequest(0, 4), 4, 1000);
     }
 
     private void assertRestores(Node target, RestoreRequest request, long expectedEpoch, long durationMs) {

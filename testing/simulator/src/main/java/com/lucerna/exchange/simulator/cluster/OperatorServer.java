@@ -6,7 +6,7 @@ import com.lucerna.exchange.operator.OperatorEnvironment;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
-import com.lucerna.exchange.operator.snapshot.SnapshotSettings;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.engine.RepeatingEngine;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.operator.snapshot.BlockIo;
-import com.lucerna.exchange.operator.snapshot.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.storage.DirectVolume;
 import java.io.IOException;

@@ -1,0 +1,5 @@
+/** The frames of the snapshot port, and the connection to another operator. */
+@NullMarked
+package com.lucerna.exchange.operator.snapshot.peer;
+
+import org.jspecify.annotations.NullMarked;

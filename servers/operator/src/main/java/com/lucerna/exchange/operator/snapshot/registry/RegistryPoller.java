@@ -1,0 +1,132 @@
+package com.lucerna.exchange.operator.snapshot.registry;
+
+import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.operator.service.RegistryFeed;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.Registry;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls the registry for deposits and announcements. It blocks in those calls, so it needs a thread of its own. */
+public final class RegistryPoller implements Agent, RegistryFeed {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RegistryPoller.class);
+    private static final long DEPOSIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long ANNOUNCEMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int PAGE_LENGTH = 1000;
+
+    private final Registry registry;
+    private final NanoClock clock;
+    private final Runnable wakeConsumer;
+    private volatile long depositCursor = -1;
+    private volatile List<RegistryFeed.Deposit> deposits = List.of();
+    private volatile @Nullable HandoffPlan pendingAnnouncement;
+    private volatile int confirmedGeneration;
+    private long nextDepositPollNs;
+    private long nextAnnouncementPollNs;
+    /** After a full page, the cursor at which the next page is fetched without waiting for the interval. */
+    private long nextPageCursor = Long.MAX_VALUE;
+
+    private boolean isFailing;
+
+    public RegistryPoller(Registry registry, NanoClock clock, Runnable wakeConsumer) {
+        this.registry = registry;
+        this.clock = clock;
+        this.wakeConsumer = wakeConsumer;
+        nextDepositPollNs = clock.nanoTime();
+        nextAnnouncementPollNs = nextDepositPollNs;
+    }
+
+    @Override
+    public void setDepositCursor(long cursor) {
+        if (depositCursor != cursor) {
+            depositCursor = cursor;
+        }
+    }
+
+    @Override
+    public List<RegistryFeed.Deposit> getDeposits() {
+        return deposits;
+    }
+
+    @Override
+    public @Nullable HandoffPlan getPendingAnnouncement() {
+        return pendingAnnouncement;
+    }
+
+    @Override
+    public int getConfirmedGeneration() {
+        return confirmedGeneration;
+    }
+
+    @Override
+    public int doWork() {
+        long nowNs = clock.nanoTime();
+        long cursor = depositCursor;
+        try {
+            if (nowNs >= nextAnnouncementPollNs) {
+                pollAnnouncement();
+            } else if (cursor >= 0 && (nowNs >= nextDepositPollNs || cursor >= nextPageCursor)) {
+                pollDeposits(cursor);
+            } else {
+                return 0;
+            }
+            isFailing = false;
+        } catch (RuntimeException e) {
+            // Every operator makes the same calls, so no answer of the registry may stop the process.
+            if (!isFailing) {
+                LOGGER.warn("deposits and announcements are delayed: {}", e.toString());
+            }
+            isFailing = true;
+            nextPageCursor = Long.MAX_VALUE;
+            nextAnnouncementPollNs = clock.nanoTime() + ANNOUNCEMENT_INTERVAL_NS;
+            nextDepositPollNs = nextAnnouncementPollNs;
+        }
+        return 1;
+    }
+
+    @Override
+    public String roleName() {
+        return "registry-poller";
+    }
+
+    private void pollDeposits(long cursor) {
+        deposits = registry.getDeposits(cursor, PAGE_LENGTH).stream()
+                .map(deposit -> new RegistryFeed.Deposit(deposit.number(), deposit.accountId(), deposit.amount()))
+                .toList();
+        nextPageCursor = deposits.size() == PAGE_LENGTH ? cursor + PAGE_LENGTH : Long.MAX_VALUE;
+        nextDepositPollNs = clock.nanoTime() + DEPOSIT_INTERVAL_NS;
+        if (!deposits.isEmpty()) {
+            wakeConsumer.run();
+        }
+    }
+
+    private void pollAnnouncement() {
+        ClusterHistory clusters = registry.getClusters();
+        confirmedGeneration = clusters.getConfirmedCluster().generation();
+        pendingAnnouncement = clusters.findPending()
+                .map(record -> createPlan(record.announcement()))
+                .orElse(null);
+        nextAnnouncementPollNs = clock.nanoTime() + ANNOUNCEMENT_INTERVAL_NS;
+    }
+
+    private static HandoffPlan createPlan(Announcement announcement) {
+        List<byte[]> publicKeys = announcement.cluster().members().stream()
+                .sorted(Comparator.comparingInt(ClusterMember::id))
+                .map(member -> member.publicKey().toBytes())
+                .toList();
+        return new HandoffPlan(
+                announcement.id(),
+                announcement.handoffEpoch(),
+                announcement.cluster().generation(),
+                announcement.rulesVersion(),
+                HandoffPlan.digestMembership(publicKeys));
+    }
+}

@@ -1,0 +1,125 @@
+package com.lucerna.exchange.operator.snapshot.registry;
+
+import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.operator.snapshot.certification.Certifier;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Posts queued certificates and learns registered ones, with one {@link RegistryRound} in flight at a time. */
+public final class RegistryPublisher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RegistryPublisher.class);
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Longer, because each repost uploads the leaves again. */
+    private static final long REFUSAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final RegistryAccess access;
+    private final NanoClock clock;
+    private final SnapshotStore store;
+    private final Certifier certifier;
+    /** Used only by the round in flight, on the executor's thread. */
+    private final SnapshotFiles roundFiles;
+
+    private final Set<Long> postedAbortIds = new TreeSet<>();
+    private @Nullable CompletableFuture<RegistryRound> pendingRound;
+    private @Nullable Checkpoint latestRegistered;
+    private List<AbortCertificate> aborts = List.of();
+    private long attemptedEpoch;
+    private long nextRoundNs;
+    private String lastProblem = "";
+
+    public RegistryPublisher(RegistryAccess access, NanoClock clock, SnapshotStore store, Certifier certifier) {
+        this.access = access;
+        this.clock = clock;
+        this.store = store;
+        this.certifier = certifier;
+        roundFiles = store.openFiles();
+        nextRoundNs = clock.nanoTime();
+    }
+
+    public long getRegisteredEpoch() {
+        return latestRegistered == null ? 0 : latestRegistered.epoch();
+    }
+
+    public boolean isLatestRegistered(Checkpoint checkpoint) {
+        return checkpoint.equals(latestRegistered);
+    }
+
+    /** Brings the next round forward if there is a certificate that no round has tried. */
+    public void updateQueue() {
+        List<AbortCertificate> currentAborts = certifier.collectAbortCertificates(postedAbortIds);
+        List<CheckpointCertificate> queue = store.getQueuedCertificates();
+        if (currentAborts.size() > aborts.size()
+                || (!queue.isEmpty() && queue.getLast().checkpoint().epoch() > attemptedEpoch)) {
+            nextRoundNs = clock.nanoTime();
+        }
+        aborts = currentAborts;
+    }
+
+    /** Starts or finishes a round, and returns whether one finished. */
+    public boolean advanceRound() {
+        if (pendingRound == null && clock.nanoTime() >= nextRoundNs) {
+            pendingRound = startRound();
+        }
+        if (pendingRound == null || !pendingRound.isDone()) {
+            return false;
+        }
+        RegistryRound round = pendingRound.join();
+        pendingRound = null;
+        nextRoundNs = clock.nanoTime() + (round.getRefusals().isEmpty() ? POLL_INTERVAL_NS : REFUSAL_INTERVAL_NS);
+        postedAbortIds.addAll(round.getPostedAbortIds());
+        round.getDamagedLeavesEpochs()
+                .forEach(epoch -> store.reportDamage(
+                        SnapshotFiles.getBaseName(epoch) + SnapshotFiles.LEAVES, "its checksum fails"));
+        reportProblem(Objects.requireNonNullElse(round.getFailure(), String.join("; ", round.getRefusals())));
+        round.getRegisteredCertificates().forEach(this::acceptRegistered);
+        return true;
+    }
+
+    private CompletableFuture<RegistryRound> startRound() {
+        List<CheckpointCertificate> queue = store.getQueuedCertificates();
+        if (!queue.isEmpty()) {
+            attemptedEpoch = queue.getLast().checkpoint().epoch();
+        }
+        List<Long> uncertifiedEpochs = store.getManifests().stream()
+                .map(SnapshotManifest::getEpoch)
+                .filter(epoch -> !store.hasCertificate(epoch))
+                .toList();
+        var round = new RegistryRound(access.registry(), roundFiles, aborts, queue, uncertifiedEpochs);
+        return CompletableFuture.runAsync(round, access.executor()).thenApply(_ -> round);
+    }
+
+    /** The registry holds one checkpoint for each epoch, so its certificate overrides any other. */
+    private void acceptRegistered(CheckpointCertificate certificate) {
+        Checkpoint checkpoint = certificate.checkpoint();
+        if (!checkpoint.exchangeId().equals(store.getLineage().exchangeId())) {
+            reportProblem("the registry serves exchangeId=" + checkpoint.exchangeId());
+            return;
+        }
+        store.addCertificate(certificate);
+        store.dequeueCheckpoint(checkpoint.epoch());
+        if (checkpoint.epoch() > getRegisteredEpoch()) {
+            latestRegistered = checkpoint;
+            LOGGER.info("checkpoint registered: epoch={}", checkpoint.epoch());
+        }
+    }
+
+    private void reportProblem(String problem) {
+        if (!problem.isEmpty() && !problem.equals(lastProblem)) {
+            LOGGER.warn("certificates stay queued: {}", problem);
+        }
+        lastProblem = problem;
+    }
+}

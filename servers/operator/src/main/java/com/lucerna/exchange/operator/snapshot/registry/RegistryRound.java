@@ -1,0 +1,107 @@
+package com.lucerna.exchange.operator.snapshot.registry;
+
+import com.lucerna.exchange.checkpoint.AbortCertificate;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One pass of blocking registry calls. It runs on the registry executor; the agent reads the results afterwards. */
+final class RegistryRound implements Runnable {
+    private final Registry registry;
+    private final SnapshotFiles files;
+    private final List<AbortCertificate> aborts;
+    private final List<CheckpointCertificate> queuedCertificates;
+    private final List<Long> uncertifiedEpochs;
+
+    private final List<CheckpointCertificate> registeredCertificates = new ArrayList<>();
+    private final List<Long> postedAbortIds = new ArrayList<>();
+    private final List<Long> damagedLeavesEpochs = new ArrayList<>();
+    private final List<String> refusals = new ArrayList<>();
+    private @Nullable String failure;
+
+    RegistryRound(
+            Registry registry,
+            SnapshotFiles files,
+            List<AbortCertificate> aborts,
+            List<CheckpointCertificate> queuedCertificates,
+            List<Long> uncertifiedEpochs) {
+        this.registry = registry;
+        this.files = files;
+        this.aborts = aborts;
+        this.queuedCertificates = queuedCertificates;
+        this.uncertifiedEpochs = uncertifiedEpochs;
+    }
+
+    @Override
+    public void run() {
+        try {
+            // An abort goes first, because it lifts the refusal of the checkpoints that followed it.
+            aborts.forEach(this::postAbort);
+            queuedCertificates.forEach(this::postCheckpoint);
+            uncertifiedEpochs.forEach(epoch -> registry.findCheckpoint(epoch).ifPresent(registeredCertificates::add));
+            registry.findLatestCheckpoint().ifPresent(registeredCertificates::add);
+        } catch (RuntimeException e) {
+            // Every operator makes the same calls, so no answer of the registry may stop the process.
+            failure = e.toString();
+        }
+    }
+
+    List<CheckpointCertificate> getRegisteredCertificates() {
+        return registeredCertificates;
+    }
+
+    List<Long> getPostedAbortIds() {
+        return postedAbortIds;
+    }
+
+    List<Long> getDamagedLeavesEpochs() {
+        return damagedLeavesEpochs;
+    }
+
+    List<String> getRefusals() {
+        return refusals;
+    }
+
+    /** Returns why the round ended early, or null if it did not. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    private void postAbort(AbortCertificate certificate) {
+        try {
+            registry.postAbort(certificate);
+            postedAbortIds.add(certificate.abort().announcementId());
+        } catch (RegistryRefusalException e) {
+            refusals.add("announcementId=" + certificate.abort().announcementId() + ": " + e.getMessage());
+        }
+    }
+
+    private void postCheckpoint(CheckpointCertificate certificate) {
+        long epoch = certificate.checkpoint().epoch();
+        Optional<CheckpointCertificate> registered = registry.findCheckpoint(epoch);
+        if (registered.isPresent()) {
+            registeredCertificates.add(registered.get());
+            return;
+        }
+        Optional<WithdrawalLeaves> leaves = files.readLeaves(epoch);
+        if (leaves.isEmpty()) {
+            damagedLeavesEpochs.add(epoch);
+            refusals.add("epoch=" + epoch + ": the leaves file is damaged, so another operator must post it");
+            return;
+        }
+        try {
+            registry.postCheckpoint(new CheckpointSubmission(certificate, leaves.get()));
+            registeredCertificates.add(certificate);
+        } catch (RegistryRefusalException e) {
+            refusals.add("epoch=" + epoch + ": " + e.getMessage());
+        }
+    }
+}

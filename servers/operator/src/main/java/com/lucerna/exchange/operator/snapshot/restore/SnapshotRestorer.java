@@ -1,0 +1,349 @@
+package com.lucerna.exchange.operator.snapshot.restore;
+
+import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.operator.service.RestoreRequest;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotHeader;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
+import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
+import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryPublisher;
+import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
+import com.lucerna.exchange.operator.snapshot.store.Pacer;
+import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses a majority-signed snapshot for a restore request, and chooses again when loading it stalls or is superseded. */
+public final class SnapshotRestorer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRestorer.class);
+    private static final long SELECTION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long IO_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Longer than a link's timeout, after which its requests move to other peers. */
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
+    /** The longest wait, after a start, for the first summaries of this cluster's peers. */
+    private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final NanoClock clock;
+    private final SnapshotSettings settings;
+    private final IntFunction<EngineRestorer> restorerFactory;
+    private final SnapshotStore store;
+    private final ClusterLineage lineage;
+    private final BlockIo io;
+    private final List<SnapshotPeer> peers;
+    private final RegistryPublisher publisher;
+    /** The epochs whose loading has stalled during the present request; they are retried if nothing else is left. */
+    private final Set<Long> failedEpochs = new TreeSet<>();
+
+    private @Nullable Restore restore;
+    private @Nullable SnapshotHeader requestedHeader;
+    private @Nullable SnapshotManifest receivedManifest;
+    private @Nullable SnapshotLoader loader;
+    private @Nullable DraftLoader draftLoader;
+    private volatile long awaitedPosition;
+    private long deadlineNs;
+    private int manifestRequestCount;
+
+    private record Restore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result, long startNs) {}
+
+    public SnapshotRestorer(
+            NanoClock clock,
+            SnapshotSettings settings,
+            IntFunction<EngineRestorer> restorerFactory,
+            SnapshotStore store,
+            List<SnapshotPeer> peers,
+            RegistryPublisher publisher) {
+        this.clock = clock;
+        this.settings = settings;
+        this.restorerFactory = restorerFactory;
+        this.store = store;
+        lineage = store.getLineage();
+        io = new BlockIo(settings.ioBlockKib());
+        this.peers = peers;
+        this.publisher = publisher;
+    }
+
+    public boolean isRestoring() {
+        return restore != null;
+    }
+
+    public Optional<Long> findLoadingEpoch() {
+        return Optional.ofNullable(loader).map(SnapshotLoader::getEpoch);
+    }
+
+    public long getLoadingPosition() {
+        return loader == null ? 0 : loader.getPosition();
+    }
+
+    /** Any thread may call it. */
+    public void setAwaitedPosition(long minPosition) {
+        awaitedPosition = minPosition;
+    }
+
+    /** Replaces an earlier request, and keeps what has been loaded for it if that serves the new one. */
+    public void startRestore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result) {
+        cancelRequest();
+        long nowNs = clock.nanoTime();
+        restore = new Restore(request, result, nowNs);
+        if (loader == null || !isAcceptable(loader.getHeader(), request)) {
+            closeLoader();
+            deadlineNs = nowNs;
+        }
+    }
+
+    public void abandonRestore() {
+        closeLoader();
+        closeDraft();
+        cancelRequest();
+    }
+
+    private void cancelRequest() {
+        failedEpochs.clear();
+        if (restore != null) {
+            restore.result().cancel(false);
+            restore = null;
+        }
+    }
+
+    public int doWork() {
+        Restore current = restore;
+        if (current == null) {
+            return 0;
+        }
+        try {
+            long minPosition = awaitedPosition;
+            if (loader != null && isSuperseded(loader, current.request(), minPosition)) {
+                closeLoader();
+                deadlineNs = clock.nanoTime();
+            }
+            if (loader != null) {
+                return advanceLoader(current, loader);
+            }
+            return isAwaitingCertificate(minPosition) ? loadDraft(minPosition) : selectSnapshot(current);
+        } catch (StateFormatException | IllegalArgumentException e) {
+            // The chunks have the signed digest, so this build cannot read the state and another copy would not help.
+            current.result().completeExceptionally(e);
+            abandonRestore();
+            return 1;
+        } catch (UncheckedIOException e) {
+            closeLoader();
+            closeDraft();
+            deadlineNs = clock.nanoTime() + IO_RETRY_INTERVAL_NS;
+            throw e;
+        }
+    }
+
+    public void receiveReply(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
+        if (loader != null) {
+            loader.getFetcher().receiveChunk(peer, frame, buffer, offset, length);
+        } else if (requestedHeader != null
+                && frame.chunkIndex() == SnapshotFrame.MANIFEST_INDEX
+                && frame.epoch() == requestedHeader.getEpoch()) {
+            deadlineNs = clock.nanoTime() + SELECTION_INTERVAL_NS;
+            if (length > 0) {
+                // The constructor checks the received chunk hashes against the certified digest.
+                receivedManifest = new SnapshotManifest(
+                        requestedHeader,
+                        SnapshotManifest.readFrom(SnapshotFrame.createReader(buffer, offset, length))
+                                .chunks());
+            }
+        } else if (draftLoader != null) {
+            draftLoader.receiveChunk(peer, frame, buffer, offset, length);
+        }
+    }
+
+    private boolean isAwaitingCertificate(long minPosition) {
+        return minPosition
+                > store.findLatestCertified().map(Checkpoint::inputPosition).orElse(0L);
+    }
+
+    private boolean isSuperseded(SnapshotLoader activeLoader, RestoreRequest request, long minPosition) {
+        return activeLoader.getPosition() < minPosition
+                && (isAwaitingCertificate(minPosition)
+                        || findOffer(request, true)
+                                .filter(header -> header.checkpoint().inputPosition() >= minPosition)
+                                .isPresent());
+    }
+
+    private int loadDraft(long minPosition) {
+        if (draftLoader != null && draftLoader.getDraft().inputPosition() >= minPosition) {
+            return draftLoader.loadNextChunk() ? 1 : 0;
+        }
+        closeLoader();
+        closeDraft();
+        if (clock.nanoTime() < deadlineNs) {
+            return 0;
+        }
+        deadlineNs = clock.nanoTime() + SELECTION_INTERVAL_NS;
+        for (SnapshotPeer peer : peers) {
+            for (SnapshotDraft draft : peer.getSummary().drafts()) {
+                if (peer.isInOwnCluster() && draft.inputPosition() >= minPosition) {
+                    draftLoader = new DraftLoader(
+                            draft, peer, createTarget(SnapshotStore.DOWNLOAD_NAME, draft.rulesVersion()));
+                    return 1;
+                }
+            }
+        }
+        return 0;
+    }
+
+    private LoadTarget createTarget(String fileName, int rulesVersion) {
+        return new LoadTarget(
+                io,
+                store.openChunkFile(fileName),
+                new Pacer(clock, settings.downloadMibPerSecond() * Pacer.BYTES_PER_MIB),
+                () -> restorerFactory.apply(rulesVersion));
+    }
+
+    private int selectSnapshot(Restore current) {
+        if (receivedManifest != null) {
+            startLoader(receivedManifest, true);
+            return 1;
+        }
+        long nowNs = clock.nanoTime();
+        if (nowNs < deadlineNs || (nowNs - current.startNs() < CONTACT_TIMEOUT_NS && isAwaitingSummaries())) {
+            return 0;
+        }
+        deadlineNs = nowNs + SELECTION_INTERVAL_NS;
+        RestoreRequest request = current.request();
+        Optional<SnapshotManifest> local = store.getManifests().stream()
+                .filter(manifest -> isAcceptable(manifest.header(), request))
+                .findFirst();
+        // Downloading a later snapshot is quicker than replaying the epochs before it.
+        long localEpoch = local.map(SnapshotManifest::getEpoch).orElse(0L);
+        Optional<SnapshotHeader> offer = findOffer(request, true).filter(header -> header.getEpoch() > localEpoch);
+        if (offer.isPresent()) {
+            requestManifest(offer.get());
+        } else if (local.isPresent()) {
+            startLoader(local.get(), false);
+        } else if (lineage.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0) {
+            finishRestore(current, Optional.empty());
+        } else {
+            findOffer(request, false).ifPresentOrElse(this::requestManifest, failedEpochs::clear);
+            return 0;
+        }
+        return 1;
+    }
+
+    /** A majority holds each certified snapshot, so the summaries of a majority suffice. */
+    private boolean isAwaitingSummaries() {
+        List<SnapshotPeer> ownPeers =
+                peers.stream().filter(SnapshotPeer::isInOwnCluster).toList();
+        return !ownPeers.stream().allMatch(SnapshotPeer::isContacted)
+                && 1 + ownPeers.stream().filter(SnapshotPeer::hasSummary).count()
+                        < lineage.cluster().getMajorityCount();
+    }
+
+    /** Returns the newest acceptable snapshot of a peer. One of the source cluster must also be registered. */
+    private Optional<SnapshotHeader> findOffer(RestoreRequest request, boolean isFromOwnCluster) {
+        return peers.stream()
+                .filter(peer -> peer.isInOwnCluster() == isFromOwnCluster)
+                .flatMap(peer -> peer.getSummary().snapshots().stream())
+                .filter(header -> isAcceptable(header, request)
+                        && (isFromOwnCluster || publisher.isLatestRegistered(header.checkpoint())))
+                .max(Comparator.comparingLong(SnapshotHeader::getEpoch)
+                        .thenComparingLong(header -> lineage.getLogIndex(header.address())));
+    }
+
+    private boolean isAcceptable(SnapshotHeader header, RestoreRequest request) {
+        return !failedEpochs.contains(header.getEpoch())
+                && store.isCertified(header.checkpoint())
+                && lineage.getLogIndex(header.address()) >= request.minIndex()
+                && header.checkpoint().inputPosition() >= request.minPosition();
+    }
+
+    private void requestManifest(SnapshotHeader header) {
+        List<SnapshotPeer> holders = peers.stream()
+                .filter(peer -> peer.getSummary().hasSnapshot(header.checkpoint()))
+                .toList();
+        requestedHeader = header;
+        deadlineNs = clock.nanoTime() + ChunkFetcher.STALL_TIMEOUT_NS;
+        holders.get(Math.floorMod(manifestRequestCount++, holders.size()))
+                .sendRequest(header.getEpoch(), SnapshotFrame.MANIFEST_INDEX);
+    }
+
+    private void startLoader(SnapshotManifest manifest, boolean isDownload) {
+        closeLoader();
+        LoadTarget target;
+        if (isDownload && draftLoader != null && draftLoader.isPrefixOf(manifest)) {
+            target = draftLoader.getTarget();
+            draftLoader = null;
+        } else {
+            closeDraft();
+            target = createTarget(
+                    isDownload
+                            ? SnapshotStore.DOWNLOAD_NAME
+                            : SnapshotFiles.getBaseName(manifest.getEpoch()) + SnapshotFiles.CHUNKS,
+                    manifest.getCheckpoint().rulesVersion());
+        }
+        LOGGER.info(
+                "loading a snapshot: epoch={} bytes={} isDownload={} draftChunks={}",
+                manifest.getEpoch(),
+                manifest.getFileBytes(),
+                isDownload,
+                target.getLoadedCount());
+        loader = new SnapshotLoader(manifest, isDownload, store, target, new ChunkFetcher(manifest, peers, clock));
+        deadlineNs = clock.nanoTime() + STALL_TIMEOUT_NS;
+    }
+
+    private int advanceLoader(Restore current, SnapshotLoader activeLoader) {
+        if (activeLoader.isComplete()) {
+            finishRestore(current, Optional.of(activeLoader.finishLoad()));
+            return 1;
+        }
+        if (activeLoader.loadNextChunk()) {
+            deadlineNs = clock.nanoTime() + STALL_TIMEOUT_NS;
+            return 1;
+        }
+        if (clock.nanoTime() >= deadlineNs
+                || (activeLoader.isDownload() && !activeLoader.getFetcher().hasHolder())) {
+            LOGGER.warn(
+                    "no peer supplies the next chunk of epoch={}; choosing a snapshot again", activeLoader.getEpoch());
+            failedEpochs.add(activeLoader.getEpoch());
+            deadlineNs = clock.nanoTime();
+            closeLoader();
+        }
+        return 0;
+    }
+
+    private void finishRestore(Restore current, Optional<RestoredEpoch> restored) {
+        if (!current.result().complete(restored)) {
+            restored.ifPresent(epoch -> epoch.engine().close());
+        }
+        abandonRestore();
+    }
+
+    private void closeDraft() {
+        if (draftLoader != null) {
+            draftLoader.getTarget().close();
+            draftLoader = null;
+        }
+    }
+
+    private void closeLoader() {
+        requestedHeader = null;
+        receivedManifest = null;
+        if (loader != null) {
+            loader.close();
+            loader = null;
+        }
+    }
+}

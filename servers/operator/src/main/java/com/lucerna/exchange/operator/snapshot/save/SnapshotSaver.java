@@ -1,0 +1,197 @@
+package com.lucerna.exchange.operator.snapshot.save;
+
+import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.certification.Certifier;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.format.StateEncoder;
+import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
+import com.lucerna.exchange.operator.snapshot.store.Pacer;
+import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.storage.VolumeFile;
+import com.lucerna.exchange.telemetry.Gauge;
+import com.lucerna.exchange.telemetry.Metrics;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes, hashes, audits and writes one frozen epoch at a time, one paced disk request in each duty cycle. */
+public final class SnapshotSaver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSaver.class);
+    /** A save should take at most this fraction of an epoch, so that the engine can freeze at the next one. */
+    private static final int EPOCH_FRACTION_DENOMINATOR = 3;
+
+    /** Withdrawals wait for the checkpoint, so a save that has lasted this long continues at a higher rate. */
+    private static final long LATE_SAVE_NS = TimeUnit.SECONDS.toNanos(20);
+
+    private static final long LATE_BYTES_PER_SECOND = 100 * Pacer.BYTES_PER_MIB;
+
+    private static final long EXPEDITED_BYTES_PER_SECOND = 250 * Pacer.BYTES_PER_MIB;
+
+    private final NanoClock clock;
+    private final SnapshotSettings settings;
+    private final SnapshotStore store;
+    private final BlockIo io;
+    private final Certifier certifier;
+    private final Gauge savingGauge;
+    private final ExpandableArrayBuffer chunkBuffer = new ExpandableArrayBuffer();
+    private @Nullable Save save;
+    /** The chunk in {@link #chunkBuffer}, of which {@link #writtenBytes} are written. */
+    private @Nullable ChunkDescriptor chunk;
+
+    private int writtenBytes;
+    private @Nullable ClusterState previousState;
+    private long lastDurationMs;
+
+    private record Save(FrozenEpoch epoch, StateEncoder encoder, VolumeFile file, Pacer pacer, long startNs) {}
+
+    public SnapshotSaver(
+            NanoClock clock, SnapshotSettings settings, Metrics metrics, SnapshotStore store, Certifier certifier) {
+        this.clock = clock;
+        this.settings = settings;
+        this.store = store;
+        io = new BlockIo(settings.ioBlockKib());
+        this.certifier = certifier;
+        savingGauge = metrics.createGauge("snapshot_saving", "1 while a snapshot is being saved");
+    }
+
+    public long getLastDurationMs() {
+        return lastDurationMs;
+    }
+
+    public boolean isSaving() {
+        return save != null;
+    }
+
+    public List<SnapshotDraft> listDrafts() {
+        if (save == null) {
+            return List.of();
+        }
+        ClusterState state = save.epoch().cluster().copyState();
+        return List.of(new SnapshotDraft(
+                save.epoch().cluster().getEndedEpoch(), state.getPosition(), state.getRulesVersion()));
+    }
+
+    boolean isSavingEpoch(long epoch) {
+        return save != null && save.epoch().cluster().getEndedEpoch() == epoch;
+    }
+
+    /** Returns a chunk of the save in progress, or null until all of it is in the scratch file. */
+    @Nullable
+    ChunkDescriptor findWrittenChunk(int chunkIndex) {
+        StateEncoder encoder = Objects.requireNonNull(save).encoder();
+        int writtenCount = encoder.getChunkCount() - (chunk != null && writtenBytes < chunk.length() ? 1 : 0);
+        return chunkIndex < writtenCount ? encoder.getChunk(chunkIndex) : null;
+    }
+
+    public boolean isBlockDue() {
+        return save != null && save.pacer().isReady();
+    }
+
+    public void startSave(FrozenEpoch epoch) {
+        abandonSave();
+        try {
+            var pacer = new Pacer(clock, chooseBytesPerSecond(epoch.cluster().copyState()));
+            save = new Save(
+                    epoch,
+                    new StateEncoder(epoch),
+                    store.openChunkFile(SnapshotStore.SCRATCH_NAME),
+                    pacer,
+                    clock.nanoTime());
+            savingGauge.setValue(1);
+        } finally {
+            if (save == null) {
+                epoch.engine().close();
+            }
+        }
+    }
+
+    /** Writes the next block, after encoding its chunk, or finishes. An I/O error abandons the save; the next epoch tries again. */
+    public void saveNextBlock() {
+        Save current = Objects.requireNonNull(save);
+        try {
+            if (chunk == null || writtenBytes == chunk.length()) {
+                chunk = current.encoder().encodeNextChunk(chunkBuffer);
+                writtenBytes = 0;
+            }
+            if (chunk == null) {
+                finishSave(current);
+            } else {
+                int blockBytes = io.writeChunkBlock(current.file(), chunk, chunkBuffer.byteArray(), writtenBytes);
+                if (clock.nanoTime() - current.startNs() > LATE_SAVE_NS) {
+                    current.pacer().raiseRate(LATE_BYTES_PER_SECOND);
+                }
+                current.pacer().consumeBytes(blockBytes);
+                writtenBytes += blockBytes;
+            }
+        } catch (UncheckedIOException e) {
+            abandonSave();
+            throw e;
+        }
+    }
+
+    public void expediteSave() {
+        if (save != null) {
+            save.pacer().raiseRate(EXPEDITED_BYTES_PER_SECOND);
+        }
+    }
+
+    public void abandonSave() {
+        if (save != null) {
+            Save abandoned = save;
+            save = null;
+            chunk = null;
+            savingGauge.setValue(0);
+            abandoned.epoch().engine().close();
+            abandoned.file().close();
+        }
+    }
+
+    private void finishSave(Save current) {
+        StateEncoder.EncodedState state =
+                current.encoder().finishEncoding(store.getLineage().exchangeId());
+        current.epoch().engine().close();
+        SnapshotManifest manifest = state.manifest();
+        current.file().truncate(manifest.getFileBytes());
+        abandonSave();
+        if (!state.violations().isEmpty() || store.isContradicted(manifest.getCheckpoint())) {
+            certifier.rejectCheckpoint(
+                    manifest.getCheckpoint(),
+                    state.violations().isEmpty()
+                            ? "a majority signed a different checkpoint"
+                            : "the audit failed: " + String.join("; ", state.violations()));
+            store.keepAsEvidence(SnapshotStore.SCRATCH_NAME, manifest);
+            return;
+        }
+        store.commitSnapshot(SnapshotStore.SCRATCH_NAME, manifest, state.leaves());
+        certifier.addComputedCheckpoint(manifest.getCheckpoint());
+        lastDurationMs = TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - current.startNs());
+        LOGGER.info(
+                "snapshot saved: epoch={} bytes={} durationMs={}",
+                manifest.getEpoch(),
+                manifest.getFileBytes(),
+                lastDurationMs);
+    }
+
+    private long chooseBytesPerSecond(ClusterState state) {
+        long bytesPerSecond = settings.saveMibPerSecond() * Pacer.BYTES_PER_MIB;
+        List<SnapshotManifest> manifests = store.getManifests();
+        if (previousState != null && state.getEpoch() > previousState.getEpoch() && !manifests.isEmpty()) {
+            long epochLengthMs =
+                    (state.getTimeMs() - previousState.getTimeMs()) / (state.getEpoch() - previousState.getEpoch());
+            long durationMs = Math.max(1, epochLengthMs / EPOCH_FRACTION_DENOMINATOR);
+            bytesPerSecond = Math.max(bytesPerSecond, manifests.getFirst().getFileBytes() * 1000 / durationMs);
+        }
+        previousState = state;
+        return bytesPerSecond;
+    }
+}
