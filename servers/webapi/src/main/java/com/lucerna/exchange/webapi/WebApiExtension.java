@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.GatewayExtension;
+import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -19,6 +20,7 @@ import com.lucerna.exchange.webapi.account.UserStream;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.history.FillHistory;
 import com.lucerna.exchange.webapi.history.FillHistoryFile;
+import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.server.WebApi;
@@ -91,12 +93,18 @@ public final class WebApiExtension implements GatewayExtension {
         });
         stopActions.push(publicData::close);
         stopActions.push(accounts::close);
+        var info = new ExchangeInfo(
+                settings.quoteAsset(),
+                settings.anonymousCallsPerSecond() / 2,
+                deployment
+                        .loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS)
+                        .defaultRequestsPerSecond());
         var server = new WebServer(
                 connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
                 settings.createPolicy(masterSecrets, clock),
-                new WebApi(publicData, accounts, settings.quoteAsset(), clock));
+                new WebApi(publicData, accounts, info, clock));
         stopActions.push(server::close);
         if (!"false".equals(System.getProperty("lucerna.warmup"))) {
             WebWarmUp.sendCalls(

@@ -62,9 +62,13 @@ final class Authenticator {
     }
 
     private void checkSignature(ApiCall call, Hmac hmac) {
-        String expected =
-                HexFormat.of().formatHex(hmac.computeTag(call.signedText().getBytes(StandardCharsets.UTF_8)));
-        if (!isEqual(expected, call.parameters().getText("signature").toLowerCase(Locale.ROOT))) {
+        String signature = call.parameters().getText("signature").toLowerCase(Locale.ROOT);
+        boolean isValid = false;
+        for (String text : call.signedTexts()) {
+            isValid |= isEqual(
+                    HexFormat.of().formatHex(hmac.computeTag(text.getBytes(StandardCharsets.UTF_8))), signature);
+        }
+        if (!isValid) {
             throw new ApiException(ApiException.BAD_SIGNATURE, "Signature for this request is not valid.");
         }
         long windowMs =

@@ -1,6 +1,5 @@
 package com.lucerna.exchange.webapi.account;
 
-import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -14,10 +13,9 @@ import com.lucerna.exchange.webapi.session.SessionExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Reads balances, positions and fills. */
+/** Reads an account's fills. */
 public final class AccountEndpoints {
     private static final int DEFAULT_TRADE_COUNT = 500;
     private static final int MAX_TRADE_COUNT = 1_000;
@@ -30,65 +28,6 @@ public final class AccountEndpoints {
         this.catalog = catalog;
         this.publicData = publicData;
         this.quoteAsset = quoteAsset;
-    }
-
-    public CompletableFuture<JsonNode> getAccount(WebAccount account) {
-        return readAccount(account).thenApply(state -> {
-            ObjectNode reply = Json.createObject()
-                    .put("totalWalletBalance", Json.formatCash(state.cash()))
-                    .put("totalMarginBalance", Json.formatCash(state.equity()))
-                    .put("totalUnrealizedProfit", Json.formatCash(state.equity() - state.cash()))
-                    .put("totalInitialMargin", Json.formatCash(state.initialMargin()))
-                    .put("totalMaintMargin", Json.formatCash(state.maintenanceMargin()));
-            reply.putArray("assets")
-                    .addObject()
-                    .put("asset", quoteAsset)
-                    .put("walletBalance", Json.formatCash(state.cash()))
-                    .put("marginBalance", Json.formatCash(state.equity()))
-                    .put("unrealizedProfit", Json.formatCash(state.equity() - state.cash()))
-                    .put("initialMargin", Json.formatCash(state.initialMargin()))
-                    .put("maintMargin", Json.formatCash(state.maintenanceMargin()))
-                    .put("availableBalance", Json.formatCash(Math.max(0, state.equity() - state.initialMargin())))
-                    .put("maxWithdrawAmount", Json.formatCash(state.withdrawable()))
-                    .put("updateTime", account.getLogTimeMs());
-            return reply.set("positions", formatPositions(account, state, ""));
-        });
-    }
-
-    public CompletableFuture<JsonNode> listPositions(WebAccount account, Parameters parameters) {
-        return readAccount(account)
-                .thenApply(state -> formatPositions(account, state, parameters.getText("symbol", "")));
-    }
-
-    private CompletableFuture<AccountState> readAccount(WebAccount account) {
-        return account.session
-                .readAccount()
-                .thenCompose(state -> catalog.loadMarkets(
-                                state.positions().stream().mapToInt(AccountState.Position::marketId))
-                        .thenApply(_ -> state));
-    }
-
-    private ArrayNode formatPositions(WebAccount account, AccountState state, String symbol) {
-        return Json.createArray(state.positions().stream()
-                .filter(position -> symbol.isEmpty()
-                        || catalog.getMarket(position.marketId()).getSymbol().equalsIgnoreCase(symbol))
-                .map(position -> {
-                    Market market = catalog.getMarket(position.marketId());
-                    long notional = market.computeNotional(position.markPriceTicks(), position.lots());
-                    return Json.createObject()
-                            .put("symbol", market.getSymbol())
-                            .put("positionSide", "BOTH")
-                            .put("positionAmt", market.formatQuantity(position.lots()))
-                            .put("entryPrice", market.formatAveragePrice(position.cost(), position.lots()))
-                            .put("markPrice", market.formatPrice(position.markPriceTicks()))
-                            .put("notional", Json.formatCash(notional))
-                            .put("unRealizedProfit", Json.formatCash(notional - position.cost()))
-                            .put("liquidationPrice", "0")
-                            .put("isolatedMargin", "0")
-                            .put("marginType", "cross")
-                            .put("marginAsset", quoteAsset)
-                            .put("updateTime", account.getLogTimeMs());
-                }));
     }
 
     /** Waits until the history has reached the position of a linearizable read, so it has every acknowledged fill. */

@@ -13,17 +13,14 @@ import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
-import com.lucerna.exchange.webapi.call.Subscriber;
 import com.lucerna.exchange.webapi.history.Fill;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -44,7 +41,7 @@ public final class UserStream implements SessionListener {
         long notional;
     }
 
-    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final UserSubscribers subscribers;
     private final Long2ObjectHashMap<OrderFills> fillsByOrder = new Long2ObjectHashMap<>();
     private final ArrayDeque<OrderState> closedOrders = new ArrayDeque<>();
     private final CompletableFuture<Boolean> firstSubscription = new CompletableFuture<>();
@@ -58,9 +55,10 @@ public final class UserStream implements SessionListener {
         this.catalog = catalog;
         this.quoteAsset = quoteAsset;
         this.clock = clock;
+        subscribers = new UserSubscribers(clock);
     }
 
-    public Set<Subscriber> getSubscribers() {
+    public UserSubscribers getSubscribers() {
         return subscribers;
     }
 
@@ -84,17 +82,12 @@ public final class UserStream implements SessionListener {
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         fillsByOrder.clear();
-        closeSubscribers("account events were missed");
+        subscribers.closeAll("account events were missed");
     }
 
     @Override
     public void onFailure(String reason) {
-        closeSubscribers("the session has ended");
-    }
-
-    public void closeSubscribers(String reason) {
-        subscribers.forEach(subscriber -> subscriber.close(reason));
-        subscribers.clear();
+        subscribers.closeAll("the session has ended");
     }
 
     @Override
@@ -123,7 +116,8 @@ public final class UserStream implements SessionListener {
                 .thenCompose(_ -> catalog.loadMarket(marketId))
                 .thenRun(handler)
                 .exceptionally(failure -> {
-                    closeSubscribers(ApiException.fromFailure(failure).toJson().toString());
+                    subscribers.closeAll(
+                            ApiException.fromFailure(failure).toJson().toString());
                     return null;
                 });
     }
@@ -285,6 +279,6 @@ public final class UserStream implements SessionListener {
                 .put("E", timeMs)
                 .put("T", timeMs)
                 .set(fieldName, fields));
-        subscribers.forEach(subscriber -> subscriber.send(json));
+        subscribers.publishEvent(json);
     }
 }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** The session that this gateway holds for one API key. */
 public final class WebAccount {
@@ -18,8 +19,8 @@ public final class WebAccount {
     public final AsyncSession session;
     public final UserStream stream;
 
-    /** Bounds the memory of the lists of open orders that are being read or formatted. */
-    public final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
+    /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
+    private final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
 
     private final CallTimeouts timeouts;
 
@@ -60,5 +61,15 @@ public final class WebAccount {
 
     public long getLogTimeMs() {
         return session.getSession().getLogTimeMs();
+    }
+
+    /** Runs a call whose reply may be long, or refuses it if too many of this key's are pending. */
+    public <T> CompletableFuture<T> limitLists(Supplier<CompletableFuture<T>> call) {
+        if (!listPermits.tryAcquire()) {
+            throw new ApiException(
+                    ApiException.TOO_MANY_REQUESTS,
+                    MAX_CONCURRENT_LISTS + " calls that list orders or positions are pending already.");
+        }
+        return CompletableFuture.allOf().thenCompose(_ -> call.get()).whenComplete((_, _) -> listPermits.release());
     }
 }

@@ -26,15 +26,22 @@ public final class ApiException extends RuntimeException {
     static final int UNKNOWN_ORDER = -2011;
     public static final int NO_SUCH_ORDER = -2013;
     public static final int BAD_API_KEY = -2015;
+    public static final int BAD_LEVERAGE = -4028;
 
     private static final long serialVersionUID = 1L;
     private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
 
     private final int code;
+    private final int retryAfterMs;
 
     public ApiException(int code, String message) {
+        this(code, message, 0);
+    }
+
+    private ApiException(int code, String message, int retryAfterMs) {
         super(message, null, false, false);
         this.code = code;
+        this.retryAfterMs = retryAfterMs;
     }
 
     public static ApiException fromFailure(Throwable failure) {
@@ -43,7 +50,10 @@ public final class ApiException extends RuntimeException {
             case CompletionException wrapper when wrapper.getCause() != null -> fromFailure(wrapper.getCause());
             case ApiException exception -> exception;
             case ExchangeException.Refused refused ->
-                new ApiException(refused.getRefusal() == Refusal.RATE_LIMITED ? TOO_MANY_REQUESTS : REFUSED, message);
+                new ApiException(
+                        refused.getRefusal() == Refusal.RATE_LIMITED ? TOO_MANY_REQUESTS : REFUSED,
+                        message,
+                        refused.getRetryAfterMs());
             case ExchangeException.OutcomeUnknown _ ->
                 new ApiException(OUTCOME_UNKNOWN, "The outcome is unknown. Retry with the same newClientOrderId.");
             case ExchangeException.QueryRejected rejected -> fromResultCode(rejected.getCode());
@@ -95,5 +105,15 @@ public final class ApiException extends RuntimeException {
 
     public ObjectNode toJson() {
         return Json.createObject().put("code", code).put("msg", getMessage());
+    }
+
+    /** Returns whether the call had no effect and may succeed later. */
+    public boolean isRefusal() {
+        return code == REFUSED || code == TOO_MANY_REQUESTS;
+    }
+
+    /** Returns the value of a refusal's {@code Retry-After} header, which has whole seconds. */
+    public int getRetryAfterSeconds() {
+        return Math.max(1, Math.ceilDiv(retryAfterMs, 1_000));
     }
 }

@@ -1,6 +1,8 @@
 package com.lucerna.exchange.webapi.call;
 
 import com.lucerna.exchange.client.Decimals;
+import java.math.BigDecimal;
+import java.util.Map;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -15,6 +17,7 @@ import tools.jackson.databind.util.RawValue;
 /** The JSON conventions of the API: decimals are exact, and are written as strings. */
 public final class Json {
     private static final int MAX_NESTING_DEPTH = 8;
+    private static final int PPM_SCALE = 6;
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -49,11 +52,26 @@ public final class Json {
         }
     }
 
-    public static byte[] toBytes(JsonNode value) {
+    public static byte[] toBytes(Object value) {
         return MAPPER.writeValueAsBytes(value);
     }
 
     public static String formatCash(long cashUnits) {
         return Decimals.toCashAmount(cashUnits).toPlainString();
+    }
+
+    /** Copies those fields of {@code source} that it has and {@code targetNames} renames. */
+    public static void copyFields(ObjectNode source, ObjectNode target, Map<String, String> targetNames) {
+        for (var field : source.properties()) {
+            String targetName = targetNames.get(field.getKey());
+            if (targetName != null) {
+                target.set(targetName, field.getValue());
+            }
+        }
+    }
+
+    /** Returns a rate in parts per million as a fraction. */
+    public static BigDecimal toFraction(long ratePpm) {
+        return BigDecimal.valueOf(ratePpm, PPM_SCALE);
     }
 }

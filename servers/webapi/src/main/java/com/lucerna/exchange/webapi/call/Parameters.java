@@ -8,8 +8,16 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
-/** The named text values of one call, from a query string, a form or a JSON object. */
-public record Parameters(Map<String, String> values) {
+/**
+ * The named text values of one call, from a query string, a form or a JSON object.
+ *
+ * @param requestId the JSON of a WebSocket request's {@code id}, and otherwise empty
+ */
+public record Parameters(Map<String, String> values, String requestId) {
+    public Parameters(Map<String, String> values) {
+        this(values, "");
+    }
+
     public static Parameters fromJson(JsonNode object) {
         Map<String, String> values = new TreeMap<>();
         for (var property : object.properties()) {

@@ -1,9 +1,13 @@
 package com.lucerna.exchange.webapi.call;
 
-/** A WebSocket connection that receives stream events. Its methods may be called from any thread. */
+/** One stream of a WebSocket connection. Its methods may be called from any thread. */
 public interface Subscriber {
     /** Sends one JSON text. A subscriber that does not keep up is disconnected, so it never misses one silently. */
     void send(byte[] json);
 
+    /** Closes the whole connection. */
     void close(String reason);
+
+    /** Returns false once the stream is unsubscribed or its connection is closed. */
+    boolean isActive();
 }

@@ -1,90 +1,36 @@
 package com.lucerna.exchange.webapi.market;
 
-import com.lucerna.exchange.client.Decimals;
-import com.lucerna.exchange.client.MarketParameters;
-import com.lucerna.exchange.client.MarketParameters.MarginTier;
-import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
-import java.math.BigDecimal;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads public market data. */
 public final class MarketEndpoints {
-    /** The delivery date that marks a perpetual contract. */
-    private static final long NO_DELIVERY_DATE = 4_133_404_800_000L;
-
-    private static final int PPM_SCALE = 6;
-    private static final int MILLION = 1_000_000;
-
     private final PublicData data;
     private final MarketCatalog catalog;
-    private final String quoteAsset;
+    private final ExchangeInfo info;
     private final EpochClock clock;
 
-    public MarketEndpoints(PublicData data, String quoteAsset, EpochClock clock) {
+    public MarketEndpoints(PublicData data, ExchangeInfo info, EpochClock clock) {
         this.data = data;
         this.catalog = data.getCatalog();
-        this.quoteAsset = quoteAsset;
+        this.info = info;
         this.clock = clock;
     }
 
     public CompletableFuture<JsonNode> getExchangeInfo() {
-        return catalog.readMarkets()
-                .thenApply(markets -> Json.createObject()
-                        .put("timezone", "UTC")
-                        .put("serverTime", clock.time())
-                        .set("symbols", Json.createArray(markets.stream().map(this::formatSymbol))));
-    }
-
-    private ObjectNode formatSymbol(Market market) {
-        MarketParameters parameters = market.getParameters();
-        ObjectNode symbol = Json.createObject()
-                .put("symbol", market.getSymbol())
-                .put("pair", market.getSymbol())
-                .put("contractType", "PERPETUAL")
-                .put("deliveryDate", NO_DELIVERY_DATE)
-                .put(
-                        "status",
-                        market.state().mode() == MarketMode.OPEN
-                                ? "TRADING"
-                                : market.state().mode().name())
-                .put("baseAsset", market.getSymbol().replaceFirst("(?<=.)-?" + quoteAsset + "$", ""))
-                .put("quoteAsset", quoteAsset)
-                .put("marginAsset", quoteAsset)
-                .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
-                .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()));
-        symbol.putArray("orderTypes").add("LIMIT").add("MARKET");
-        symbol.putArray("timeInForce")
-                .add("GTC")
-                .add("IOC")
-                .add("FOK")
-                .add("GTX")
-                .add("GTD");
-        ArrayNode filters = symbol.putArray("filters");
-        filters.addObject()
-                .put("filterType", "PRICE_FILTER")
-                .put("tickSize", market.formatPrice(1))
-                .put("minPrice", market.formatPrice(1))
-                .put("maxPrice", market.formatPrice(parameters.maxPriceTicks()));
-        filters.addObject()
-                .put("filterType", "LOT_SIZE")
-                .put("stepSize", market.formatQuantity(1))
-                .put("minQty", market.formatQuantity(1))
-                .put("maxQty", market.formatQuantity(parameters.maxOrderLots()));
-        return symbol;
+        return catalog.readMarkets().thenApply(markets -> info.formatInfo(markets, clock.time()));
     }
 
     public CompletableFuture<JsonNode> getDepth(Parameters parameters) {
         int limit = parameters.getLimit(MarketStream.DEPTH_LEVEL_COUNT, MarketStream.DEPTH_LEVEL_COUNT);
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> data.getStream(market.getId())
+                .thenCompose(market -> data.getStreams()
+                        .getStream(market.getId())
                         .readDepth()
                         .thenApply(depth -> Json.createObject()
                                 .put("lastUpdateId", depth.sequence())
@@ -101,7 +47,8 @@ public final class MarketEndpoints {
 
     public CompletableFuture<JsonNode> getBookTicker(Parameters parameters) {
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> data.getStream(market.getId())
+                .thenCompose(market -> data.getStreams()
+                        .getStream(market.getId())
                         .readDepth()
                         .thenApply(depth -> Json.createObject()
                                 .put("symbol", market.getSymbol())
@@ -156,29 +103,11 @@ public final class MarketEndpoints {
     }
 
     public CompletableFuture<JsonNode> getLeverageBrackets(Parameters parameters) {
-        return describeMarkets(parameters, market -> {
-            ObjectNode reply = Json.createObject().put("symbol", market.getSymbol());
-            ArrayNode brackets = reply.putArray("brackets");
-            List<MarginTier> tiers = market.getParameters().tiers();
-            for (int index = 0; index < tiers.size(); index++) {
-                MarginTier tier = tiers.get(index);
-                brackets.addObject()
-                        .put("bracket", index + 1)
-                        .put("initialLeverage", MILLION / tier.initialMarginPpm())
-                        .put("notionalFloor", Decimals.toCashAmount(tier.minNotional()))
-                        .put(
-                                "notionalCap",
-                                Decimals.toCashAmount(
-                                        index + 1 < tiers.size()
-                                                ? tiers.get(index + 1).minNotional()
-                                                : Long.MAX_VALUE))
-                        .put(
-                                "maintMarginRatio",
-                                BigDecimal.valueOf(tier.initialMarginPpm(), PPM_SCALE)
-                                        .divide(BigDecimal.TWO));
-            }
-            return reply;
-        });
+        return describeMarkets(
+                parameters,
+                market -> Json.createObject()
+                        .put("symbol", market.getSymbol())
+                        .set("brackets", new MarginBrackets(market).formatBrackets()));
     }
 
     private ObjectNode startReply(Market market) {

@@ -5,7 +5,6 @@ import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
-import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import com.lucerna.exchange.webapi.call.Json;
@@ -28,17 +27,28 @@ final class MarketStream {
     static final int DEPTH_LEVEL_COUNT = 200;
     private static final int DEPTH_INTERVAL_MS = 100;
 
-    enum Topic {
-        DEPTH,
-        BOOK_TICKER,
-        TRADE,
-        AGGREGATE_TRADE,
-        MARK_PRICE;
+    private static final Map<Topic, Integer> PARTIAL_LEVEL_COUNTS =
+            Map.of(Topic.DEPTH_5, 5, Topic.DEPTH_10, 10, Topic.DEPTH_20, 20);
 
-        FeedKind getFeed() {
-            return this == DEPTH || this == BOOK_TICKER ? FeedKind.DEPTH : FeedKind.MARKET;
-        }
-    }
+    /** The event's name for each field of the 24-hour ticker. */
+    private static final Map<String, String> MINI_TICKER_FIELDS = Map.of(
+            "lastPrice", "c", "openPrice", "o", "highPrice", "h", "lowPrice", "l", "volume", "v", "quoteVolume", "q");
+
+    private static final Map<String, String> FURTHER_TICKER_FIELDS = Map.of(
+            "priceChange",
+            "p",
+            "priceChangePercent",
+            "P",
+            "weightedAvgPrice",
+            "w",
+            "lastQty",
+            "Q",
+            "openTime",
+            "O",
+            "closeTime",
+            "C",
+            "count",
+            "n");
 
     private final Map<Topic, Set<Subscriber>> subscribers = new EnumMap<>(Topic.class);
     private final TradeEventDecoder trade = new TradeEventDecoder();
@@ -62,11 +72,11 @@ final class MarketStream {
     }
 
     void addSubscriber(Topic topic, Subscriber subscriber) {
-        if (!isFeedUsed(topic.getFeed())) {
-            if (topic.getFeed() == FeedKind.DEPTH) {
-                session.subscribeDepth(marketId, DEPTH_LEVEL_COUNT, DEPTH_INTERVAL_MS);
-            } else {
-                session.subscribe(FeedKind.MARKET, marketId, 0);
+        if (!isSourceUsed(topic.source)) {
+            switch (topic.source) {
+                case DEPTH -> session.subscribeDepth(marketId, DEPTH_LEVEL_COUNT, DEPTH_INTERVAL_MS);
+                case TRADES -> session.subscribe(FeedKind.MARKET, marketId, 0);
+                case TIMER -> {}
             }
         }
         subscribers.computeIfAbsent(topic, _ -> new LinkedHashSet<>()).add(subscriber);
@@ -76,14 +86,14 @@ final class MarketStream {
         Set<Subscriber> topicSubscribers = subscribers.get(topic);
         if (topicSubscribers != null && topicSubscribers.remove(subscriber) && topicSubscribers.isEmpty()) {
             subscribers.remove(topic);
-            if (!isFeedUsed(topic.getFeed())) {
-                session.unsubscribe(topic.getFeed(), marketId);
+            if (topic.source != Topic.Source.TIMER && !isSourceUsed(topic.source)) {
+                session.unsubscribe(topic.source == Topic.Source.DEPTH ? FeedKind.DEPTH : FeedKind.MARKET, marketId);
             }
         }
     }
 
-    private boolean isFeedUsed(FeedKind feed) {
-        return subscribers.keySet().stream().anyMatch(topic -> topic.getFeed() == feed);
+    boolean isSourceUsed(Topic.Source source) {
+        return subscribers.keySet().stream().anyMatch(topic -> topic.source == source);
     }
 
     /**
@@ -94,29 +104,44 @@ final class MarketStream {
         Depth previous = lastDepth;
         if (depth.sequence() > previous.sequence()) {
             lastDepth = depth;
-            Market market = catalog.getMarket(marketId);
-            publish(
-                    Topic.DEPTH,
-                    "depthUpdate",
-                    event -> event.put("U", previous.sequence() + 1)
-                            .put("u", depth.sequence())
-                            .put("pu", previous.sequence())
-                            .set("b", market.formatLevels(listChanges(previous.bids(), depth.bids())))
-                            .set("a", market.formatLevels(listChanges(previous.asks(), depth.asks()))));
-            publish(
-                    Topic.BOOK_TICKER,
-                    "bookTicker",
-                    event -> event.put("u", depth.sequence())
-                            .put("b", market.formatPrice(getBest(depth.bids()).priceTicks()))
-                            .put(
-                                    "B",
-                                    market.formatQuantity(getBest(depth.bids()).lots()))
-                            .put("a", market.formatPrice(getBest(depth.asks()).priceTicks()))
-                            .put(
-                                    "A",
-                                    market.formatQuantity(getBest(depth.asks()).lots())));
+            publishDepth(previous, depth);
         }
         return lastDepth;
+    }
+
+    private void publishDepth(Depth previous, Depth depth) {
+        Market market = catalog.getMarket(marketId);
+        publish(
+                Topic.DEPTH,
+                "depthUpdate",
+                event -> addUpdateIds(event, previous, depth)
+                        .set("b", market.formatLevels(listChanges(previous.bids(), depth.bids())))
+                        .set("a", market.formatLevels(listChanges(previous.asks(), depth.asks()))));
+        PARTIAL_LEVEL_COUNTS.forEach((topic, levelCount) -> publish(
+                topic,
+                "depthUpdate",
+                event -> addUpdateIds(event, previous, depth)
+                        .set("b", market.formatLevels(depth.bids().stream().limit(levelCount)))
+                        .set("a", market.formatLevels(depth.asks().stream().limit(levelCount)))));
+        Depth.Level bid = getBest(depth.bids());
+        Depth.Level ask = getBest(depth.asks());
+        publish(
+                Topic.BOOK_TICKER,
+                "bookTicker",
+                event -> event.put("T", session.getLogTimeMs())
+                        .put("u", depth.sequence())
+                        .put("b", market.formatPrice(bid.priceTicks()))
+                        .put("B", market.formatQuantity(bid.lots()))
+                        .put("a", market.formatPrice(ask.priceTicks()))
+                        .put("A", market.formatQuantity(ask.lots())));
+    }
+
+    /** The range starts at the previous state, so that a snapshot of that state has {@code U <= lastUpdateId <= u}. */
+    private ObjectNode addUpdateIds(ObjectNode event, Depth previous, Depth depth) {
+        return event.put("T", session.getLogTimeMs())
+                .put("U", previous.sequence())
+                .put("u", depth.sequence())
+                .put("pu", previous.sequence());
     }
 
     static Depth.Level getBest(List<Depth.Level> levels) {
@@ -138,17 +163,28 @@ final class MarketStream {
             publish(
                     Topic.AGGREGATE_TRADE,
                     "aggTrade",
-                    event -> addTradeFields(event).put("a", trade.sequence()));
-        } else if (templateId == PriceEventDecoder.TEMPLATE_ID) {
-            PriceEventDecoder price = Messages.wrapDecoder(new PriceEventDecoder(), buffer, offset);
-            Market market = catalog.getMarket(marketId);
-            publish(
-                    Topic.MARK_PRICE,
-                    "markPriceUpdate",
-                    event -> event.put("p", market.formatPrice(price.markPriceTicks()))
-                            .put("i", market.formatPrice(price.indexPriceTicks()))
-                            .put("r", market.formatFundingRate())
-                            .put("T", market.state().nextFundingTimeMs()));
+                    event -> addTradeFields(event)
+                            .put("a", trade.sequence())
+                            .put("f", trade.sequence())
+                            .put("l", trade.sequence()));
+        }
+    }
+
+    void publishState(Market market, TradeStatistics statistics) {
+        publish(
+                Topic.MARK_PRICE,
+                "markPriceUpdate",
+                event -> event.put("p", market.formatPrice(market.state().markPriceTicks()))
+                        .put("i", market.formatPrice(market.state().indexPriceTicks()))
+                        .put("r", market.formatFundingRate())
+                        .put("T", market.state().nextFundingTimeMs()));
+        if (subscribers.containsKey(Topic.TICKER) || subscribers.containsKey(Topic.MINI_TICKER)) {
+            ObjectNode ticker = statistics.formatTicker(market, session.getLogTimeMs());
+            publish(Topic.MINI_TICKER, "24hrMiniTicker", event -> Json.copyFields(ticker, event, MINI_TICKER_FIELDS));
+            publish(Topic.TICKER, "24hrTicker", event -> {
+                Json.copyFields(ticker, event, MINI_TICKER_FIELDS);
+                Json.copyFields(ticker, event, FURTHER_TICKER_FIELDS);
+            });
         }
     }
 

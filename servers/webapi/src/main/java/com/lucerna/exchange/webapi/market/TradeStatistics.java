@@ -3,6 +3,8 @@ package com.lucerna.exchange.webapi.market;
 import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
@@ -11,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class TradeStatistics {
     private static final long BUCKET_MS = TimeUnit.MINUTES.toMillis(1);
     private static final long WINDOW_MS = TimeUnit.DAYS.toMillis(1);
+    private static final int PERCENT_SCALE = 3;
 
     private static final class Bucket {
         long startMs;
@@ -32,6 +35,7 @@ final class TradeStatistics {
     }
 
     private final ArrayDeque<Bucket> buckets = new ArrayDeque<>();
+    private long lastLots;
 
     void addTrade(long timeMs, long priceTicks, long lots) {
         if (buckets.isEmpty() || timeMs >= buckets.getLast().startMs + BUCKET_MS) {
@@ -41,6 +45,7 @@ final class TradeStatistics {
             buckets.getLast().openTicks = priceTicks;
         }
         buckets.getLast().add(priceTicks, priceTicks, lots, (double) priceTicks * lots, 1);
+        lastLots = lots;
     }
 
     ObjectNode formatTicker(Market market, long nowMs) {
@@ -53,7 +58,7 @@ final class TradeStatistics {
                 total.add(bucket.highTicks, bucket.lowTicks, bucket.lots, bucket.tickLots, bucket.tradeCount));
         BigDecimal turnover =
                 BigDecimal.valueOf(total.tickLots).multiply(Decimals.toCashAmount(market.computeNotional(1, 1)));
-        return Json.createObject()
+        ObjectNode ticker = Json.createObject()
                 .put("symbol", market.getSymbol())
                 .put("lastPrice", market.formatPrice(lastTicks))
                 .put("openPrice", market.formatPrice(openTicks))
@@ -65,6 +70,21 @@ final class TradeStatistics {
                 .put("openTime", buckets.isEmpty() ? nowMs : buckets.getFirst().startMs)
                 .put("closeTime", nowMs)
                 .put("count", total.tradeCount);
+        if (openTicks > 0) {
+            ticker.put(
+                    "priceChangePercent",
+                    BigDecimal.valueOf(100 * (lastTicks - openTicks))
+                            .divide(BigDecimal.valueOf(openTicks), PERCENT_SCALE, RoundingMode.HALF_EVEN)
+                            .toPlainString());
+        }
+        if (total.lots > 0) {
+            ticker.put(
+                            "weightedAvgPrice",
+                            turnover.divide(market.getParameters().toQuantity(total.lots), MathContext.DECIMAL64)
+                                    .toPlainString())
+                    .put("lastQty", market.formatQuantity(lastLots));
+        }
+        return ticker;
     }
 
     private void removeExpired(long nowMs) {

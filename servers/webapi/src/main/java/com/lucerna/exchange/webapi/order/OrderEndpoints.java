@@ -193,10 +193,7 @@ public final class OrderEndpoints {
         int marketId = parameters.has("symbol")
                 ? catalog.getMarket(parameters.getText("symbol")).getId()
                 : 0;
-        if (!account.listPermits.tryAcquire()) {
-            throw new ApiException(ApiException.TOO_MANY_REQUESTS, "Too many openOrders calls are pending.");
-        }
-        return account.session
+        return account.limitLists(() -> account.session
                 .readOpenOrders(marketId, MAX_LISTED_ORDERS)
                 .thenApply(OrderEndpoints::checkListLength)
                 .thenCompose(orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
@@ -206,8 +203,7 @@ public final class OrderEndpoints {
                             return CompletableFuture.<JsonNode>supplyAsync(() -> Json.writeArray(orders.stream()
                                     .map(order -> OrderFormat.formatOrder(
                                             order, requireNonNull(markets.get(order.marketId())), nowMs))));
-                        }))
-                .whenComplete((_, _) -> account.listPermits.release());
+                        })));
     }
 
     private static List<OrderState> checkListLength(List<OrderState> orders) {

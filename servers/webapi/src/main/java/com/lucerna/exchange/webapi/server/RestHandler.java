@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -50,12 +52,12 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 .handleAsync(
                         (body, failure) -> {
                             pendingCount--;
-                            if (failure == null) {
-                                return sendResponse(context, HttpResponseStatus.OK.code(), body, isWellFormed);
-                            }
-                            ApiException error = ApiException.fromFailure(failure);
                             return sendResponse(
-                                    context, error.getHttpStatus(), Json.toBytes(error.toJson()), isWellFormed);
+                                    context,
+                                    failure == null
+                                            ? createResponse(HttpResponseStatus.OK.code(), body)
+                                            : createErrorResponse(ApiException.fromFailure(failure)),
+                                    isWellFormed);
                         },
                         context.executor());
     }
@@ -74,7 +76,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 request.method().name() + " " + uri.path(),
                 new Parameters(values),
                 request.headers().get("X-MBX-APIKEY", ""),
-                removeSignature(query) + removeSignature(body));
+                List.of(removeSignature(query) + removeSignature(body)));
     }
 
     private static void addParameters(String form, Map<String, String> values) {
@@ -98,15 +100,27 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return form.substring(0, startIndex) + (endIndex < 0 ? "" : form.substring(endIndex));
     }
 
-    private static Object sendResponse(ChannelHandlerContext context, int status, byte[] body, boolean isKeepAlive) {
-        if (!context.channel().isWritable()) {
-            return context.close();
-        }
+    private static FullHttpResponse createResponse(int status, byte[] body) {
         var response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return response;
+    }
+
+    private static FullHttpResponse createErrorResponse(ApiException error) {
+        FullHttpResponse response = createResponse(error.getHttpStatus(), Json.toBytes(error.toJson()));
+        if (error.isRefusal()) {
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, error.getRetryAfterSeconds());
+        }
+        return response;
+    }
+
+    private static Object sendResponse(ChannelHandlerContext context, FullHttpResponse response, boolean isKeepAlive) {
+        if (!context.channel().isWritable()) {
+            return context.close();
+        }
         HttpUtil.setKeepAlive(response, isKeepAlive);
         return context.writeAndFlush(response);
     }

@@ -6,16 +6,20 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.access.Caller;
 import com.lucerna.exchange.webapi.account.AccountEndpoints;
 import com.lucerna.exchange.webapi.account.AccountSessions;
+import com.lucerna.exchange.webapi.account.BalanceEndpoints;
+import com.lucerna.exchange.webapi.account.ConfigurationEndpoints;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketEndpoints;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.order.OrderEndpoints;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -38,11 +42,12 @@ public final class WebApi {
     public WebApi(
             SessionExecutor<PublicData> publicData,
             SessionExecutor<AccountSessions> accounts,
-            String quoteAsset,
+            ExchangeInfo info,
             EpochClock clock) {
+        String quoteAsset = info.quoteAsset();
         this.publicData = publicData;
         this.accounts = accounts;
-        var markets = new MarketEndpoints(publicData.getState(), quoteAsset, clock);
+        var markets = new MarketEndpoints(publicData.getState(), info, clock);
         addPublic("GET /fapi/v1/ping", 1, _ -> completedFuture(Json.createObject()));
         addPublic(
                 "GET /fapi/v1/time", 1, _ -> completedFuture(Json.createObject().put("serverTime", clock.time())));
@@ -50,6 +55,7 @@ public final class WebApi {
         addMarketRoute("GET /fapi/v1/depth", markets::getDepth);
         addMarketRoute("GET /fapi/v1/ticker/24hr", markets::getTickers);
         addMarketRoute("GET /fapi/v1/ticker/bookTicker", markets::getBookTicker);
+        addMarketRoute("GET /fapi/v1/ticker/price", markets::getLastPrices);
         addMarketRoute("GET /fapi/v2/ticker/price", markets::getLastPrices);
         addMarketRoute("GET /fapi/v1/premiumIndex", markets::getPremiumIndex);
         addMarketRoute("GET /fapi/v1/openInterest", markets::getOpenInterest);
@@ -66,17 +72,48 @@ public final class WebApi {
         addSigned("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
         addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
 
+        addBalanceRoutes(new BalanceEndpoints(accounts.getState().getCatalog(), quoteAsset));
+        addConfigurationRoutes(new ConfigurationEndpoints(accounts.getState().getCatalog()));
+
         var balances = new AccountEndpoints(accounts.getState().getCatalog(), publicData, quoteAsset);
-        addSigned("GET /fapi/v3/account", (account, _) -> balances.getAccount(account));
-        addSigned("GET /fapi/v3/positionRisk", balances::listPositions);
         addSigned("GET /fapi/v1/userTrades", balances::listTrades);
 
         addUnsigned("POST /fapi/v1/listenKey", WebApi::getListenKey);
         addUnsigned("PUT /fapi/v1/listenKey", WebApi::getListenKey);
         addUnsigned("DELETE /fapi/v1/listenKey", (account, _) -> {
-            account.stream.closeSubscribers("the stream was closed by request");
+            account.stream.getSubscribers().closeAll("the stream was closed by request");
             return completedFuture(Json.createObject());
         });
+    }
+
+    private void addBalanceRoutes(BalanceEndpoints balances) {
+        for (String version : List.of("v2", "v3")) {
+            boolean hasAllMarkets = version.equals("v2");
+            String prefix = "GET /fapi/" + version;
+            addSigned(prefix + "/balance", (account, _) -> balances.listBalances(account));
+            addSigned(prefix + "/account", (account, _) -> balances.getAccount(account, hasAllMarkets));
+            addSigned(
+                    prefix + "/positionRisk",
+                    (account, parameters) -> balances.listPositions(account, parameters, hasAllMarkets));
+        }
+    }
+
+    private void addConfigurationRoutes(ConfigurationEndpoints settings) {
+        for (String path : List.of("accountConfig", "positionSide/dual", "multiAssetsMargin")) {
+            addSigned("GET /fapi/v1/" + path, (account, _) -> settings.getModes(account));
+        }
+        addSigned("GET /fapi/v1/symbolConfig", settings::listSymbolConfigurations);
+        addSigned("GET /fapi/v1/commissionRate", settings::getCommissionRate);
+        addSigned("POST /fapi/v1/leverage", settings::setLeverage);
+        addSigned(
+                "POST /fapi/v1/marginType",
+                (account, parameters) -> settings.setMode(account, parameters, "marginType", "CROSSED"));
+        addSigned(
+                "POST /fapi/v1/positionSide/dual",
+                (account, parameters) -> settings.setMode(account, parameters, "dualSidePosition", "FALSE"));
+        addSigned(
+                "POST /fapi/v1/multiAssetsMargin",
+                (account, parameters) -> settings.setMode(account, parameters, "multiAssetsMargin", "FALSE"));
     }
 
     private void addPublic(String route, int weight, Function<Parameters, CompletableFuture<JsonNode>> endpoint) {

@@ -21,6 +21,7 @@ import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.history.FillHistory;
+import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
@@ -97,7 +98,7 @@ class WebServerTest {
                                 new ByteArrayInputStream(identity.privateKey().getBytes(US_ASCII)))
                         .build(),
                 settings.createPolicy(List.of(MASTER_SECRET), clock),
-                new WebApi(publicData, accounts, "USDT", clock));
+                new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), clock));
         resources.add(server);
     }
 

@@ -1,0 +1,96 @@
+package com.lucerna.exchange.webapi.account;
+
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.MarginBrackets;
+import com.lucerna.exchange.webapi.market.Market;
+import com.lucerna.exchange.webapi.market.MarketCatalog;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The account settings that trading programs read and set when they start. Each has one possible value here: cross
+ * margin in one asset, one position for each market, and the leverage of the market's brackets.
+ */
+public final class ConfigurationEndpoints {
+    private final MarketCatalog catalog;
+
+    public ConfigurationEndpoints(MarketCatalog catalog) {
+        this.catalog = catalog;
+    }
+
+    public CompletableFuture<JsonNode> getModes(WebAccount account) {
+        return readMarkets(account)
+                .thenApply(
+                        _ -> Json.createObject().put("dualSidePosition", false).put("multiAssetsMargin", false));
+    }
+
+    /** Succeeds only if the parameter {@code name} asks for {@code onlyValue}, which holds already. */
+    public CompletableFuture<JsonNode> setMode(
+            WebAccount account, Parameters parameters, String name, String onlyValue) {
+        parameters.getChoice(name, "", Map.of(onlyValue, true));
+        return selectMarkets(account, parameters)
+                .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "success"));
+    }
+
+    /** Accepts a leverage that the market allows. The reply has the leverage in force, which no call changes. */
+    public CompletableFuture<JsonNode> setLeverage(WebAccount account, Parameters parameters) {
+        long leverage = parameters.getLong("leverage");
+        return readMarket(account, parameters).thenApply(market -> {
+            int maxLeverage = new MarginBrackets(market).getMaxLeverage();
+            if (leverage < 1 || leverage > maxLeverage) {
+                throw new ApiException(
+                        ApiException.BAD_LEVERAGE, "leverage=" + leverage + " is not from 1 to " + maxLeverage + ".");
+            }
+            return formatConfiguration(market);
+        });
+    }
+
+    public CompletableFuture<JsonNode> listSymbolConfigurations(WebAccount account, Parameters parameters) {
+        return account.limitLists(() -> selectMarkets(account, parameters)
+                .thenApplyAsync(
+                        markets -> Json.writeArray(markets.stream().map(ConfigurationEndpoints::formatConfiguration))));
+    }
+
+    public CompletableFuture<JsonNode> getCommissionRate(WebAccount account, Parameters parameters) {
+        return readMarket(account, parameters)
+                .thenApply(market -> Json.createObject()
+                        .put("symbol", market.getSymbol())
+                        .put(
+                                "makerCommissionRate",
+                                Json.toFraction(market.getParameters().makerFeePpm())
+                                        .toPlainString())
+                        .put(
+                                "takerCommissionRate",
+                                Json.toFraction(market.getParameters().takerFeePpm())
+                                        .toPlainString()));
+    }
+
+    private static ObjectNode formatConfiguration(Market market) {
+        var brackets = new MarginBrackets(market);
+        return Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put("marginType", "CROSSED")
+                .put("isAutoAddMargin", false)
+                .put("leverage", brackets.getMaxLeverage())
+                .put("maxNotionalValue", brackets.formatMaxNotional());
+    }
+
+    private CompletableFuture<Market> readMarket(WebAccount account, Parameters parameters) {
+        String symbol = parameters.getText("symbol");
+        return readMarkets(account).thenApply(_ -> catalog.getMarket(symbol));
+    }
+
+    private CompletableFuture<List<Market>> selectMarkets(WebAccount account, Parameters parameters) {
+        return parameters.has("symbol") ? readMarket(account, parameters).thenApply(List::of) : readMarkets(account);
+    }
+
+    /** All callers share the read of the markets. The small read before it charges the call to the account's rate limit. */
+    private CompletableFuture<List<Market>> readMarkets(WebAccount account) {
+        return account.session.readStatistics().thenCompose(_ -> catalog.readMarkets());
+    }
+}

@@ -1,0 +1,87 @@
+package com.lucerna.exchange.webapi.market;
+
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.webapi.call.Json;
+import java.math.BigDecimal;
+import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Writes the reply to {@code exchangeInfo}.
+ *
+ * @param weightPerSecond the weight of public calls that one address may use if the others leave it
+ * @param ordersPerSecond the rate limit of an account without its own
+ */
+public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPerSecond) {
+    /** The delivery date that marks a perpetual contract. */
+    private static final long NO_DELIVERY_DATE = 4_133_404_800_000L;
+
+    ObjectNode formatInfo(List<Market> markets, long nowMs) {
+        ObjectNode info = Json.createObject().put("timezone", "UTC").put("serverTime", nowMs);
+        info.putArray("rateLimits")
+                .add(formatRateLimit("REQUEST_WEIGHT", weightPerSecond))
+                .add(formatRateLimit("ORDERS", ordersPerSecond));
+        info.putArray("exchangeFilters");
+        info.putArray("assets").addObject().put("asset", quoteAsset).put("marginAvailable", true);
+        return info.set("symbols", Json.createArray(markets.stream().map(this::formatSymbol)));
+    }
+
+    private static ObjectNode formatRateLimit(String type, long limit) {
+        return Json.createObject()
+                .put("rateLimitType", type)
+                .put("interval", "SECOND")
+                .put("intervalNum", 1)
+                .put("limit", limit);
+    }
+
+    private ObjectNode formatSymbol(Market market) {
+        MarketParameters parameters = market.getParameters();
+        ObjectNode symbol = Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put("pair", market.getSymbol())
+                .put("contractType", "PERPETUAL")
+                .put("deliveryDate", NO_DELIVERY_DATE)
+                .put(
+                        "status",
+                        market.state().mode() == MarketMode.OPEN
+                                ? "TRADING"
+                                : market.state().mode().name())
+                .put("baseAsset", market.getSymbol().replaceFirst("(?<=.)-?" + quoteAsset + "$", ""))
+                .put("quoteAsset", quoteAsset)
+                .put("marginAsset", quoteAsset)
+                .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
+                .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()));
+        symbol.putArray("orderTypes").add("LIMIT").add("MARKET");
+        symbol.putArray("timeInForce")
+                .add("GTC")
+                .add("IOC")
+                .add("FOK")
+                .add("GTX")
+                .add("GTD");
+        ArrayNode filters = symbol.putArray("filters");
+        filters.addObject()
+                .put("filterType", "PRICE_FILTER")
+                .put("tickSize", market.formatPrice(1))
+                .put("minPrice", market.formatPrice(1))
+                .put("maxPrice", market.formatPrice(parameters.maxPriceTicks()));
+        for (String filterType : List.of("LOT_SIZE", "MARKET_LOT_SIZE")) {
+            filters.addObject()
+                    .put("filterType", filterType)
+                    .put("stepSize", market.formatQuantity(1))
+                    .put("minQty", market.formatQuantity(1))
+                    .put("maxQty", market.formatQuantity(parameters.maxOrderLots()));
+        }
+        filters.addObject()
+                .put("filterType", "MIN_NOTIONAL")
+                .put("notional", Json.formatCash(market.computeNotional(1, 1)));
+        BigDecimal band = Json.toFraction(parameters.priceBandPpm());
+        filters.addObject()
+                .put("filterType", "PERCENT_PRICE")
+                .put("multiplierUp", BigDecimal.ONE.add(band).toPlainString())
+                .put("multiplierDown", BigDecimal.ONE.subtract(band).toPlainString())
+                .put("multiplierDecimal", Integer.toString(band.scale()));
+        return symbol;
+    }
+}

@@ -1,0 +1,109 @@
+package com.lucerna.exchange.webapi.market;
+
+import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.webapi.call.Json;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ArrayNode;
+
+/** A market's margin tiers in Binance's terms, and what follows from them for a position. Amounts are decimals. */
+public final class MarginBrackets {
+    private static final int MILLION = 1_000_000;
+
+    /** The maintenance margin of a notional from {@code floor} to {@code cap} is {@code notional * ratio - deduction}. */
+    private record Bracket(int leverage, BigDecimal floor, BigDecimal cap, BigDecimal ratio, BigDecimal deduction) {}
+
+    private final Market market;
+    private final List<Bracket> brackets = new ArrayList<>();
+
+    public MarginBrackets(Market market) {
+        this.market = market;
+        MarketParameters parameters = market.getParameters();
+        List<MarketParameters.MarginTier> tiers = parameters.tiers();
+        long maxNotional = market.computeNotional(parameters.maxPriceTicks(), parameters.maxPositionLots());
+        BigDecimal deduction = BigDecimal.ZERO;
+        for (int index = 0; index < tiers.size(); index++) {
+            var tier = tiers.get(index);
+            BigDecimal floor = Decimals.toCashAmount(tier.minNotional());
+            long cap = index + 1 < tiers.size()
+                    ? tiers.get(index + 1).minNotional()
+                    : Math.max(maxNotional, tier.minNotional());
+            BigDecimal ratio = Json.toFraction(tier.initialMarginPpm()).divide(BigDecimal.TWO);
+            if (index > 0) {
+                deduction = deduction.add(
+                        floor.multiply(ratio.subtract(brackets.getLast().ratio())));
+            }
+            brackets.add(new Bracket(
+                    MILLION / tier.initialMarginPpm(), floor, Decimals.toCashAmount(cap), ratio, deduction));
+        }
+    }
+
+    /** Returns the leverage of the first bracket, which every account has. */
+    public int getMaxLeverage() {
+        return brackets.getFirst().leverage();
+    }
+
+    /** Returns the notional up to which {@link #getMaxLeverage} applies. */
+    public String formatMaxNotional() {
+        return brackets.getFirst().cap().toPlainString();
+    }
+
+    ArrayNode formatBrackets() {
+        ArrayNode array = Json.createArray(Stream.empty());
+        for (Bracket bracket : brackets) {
+            array.add(Json.createObject()
+                    .put("bracket", array.size() + 1)
+                    .put("initialLeverage", bracket.leverage())
+                    .put("notionalFloor", bracket.floor())
+                    .put("notionalCap", bracket.cap())
+                    .put("maintMarginRatio", bracket.ratio())
+                    .put("cum", bracket.deduction()));
+        }
+        return array;
+    }
+
+    /**
+     * Returns the mark, in ticks, from which the account is below its maintenance margin if no other mark moves, or 0 if
+     * no valid price does that.
+     *
+     * @param excessMargin the account's equity less its maintenance margin, in cash units
+     */
+    public long findLiquidationPrice(AccountState.Position position, long excessMargin) {
+        if (position.lots() == 0) {
+            return 0;
+        }
+        BigDecimal threshold = computeNetValue(position.markPriceTicks(), position.lots())
+                .subtract(Decimals.toCashAmount(excessMargin));
+        long foundTicks = 0;
+        long lowTicks = 1;
+        long highTicks = market.getParameters().maxPriceTicks();
+        while (lowTicks <= highTicks) {
+            long priceTicks = (lowTicks + highTicks) / 2;
+            boolean isLiquidated = computeNetValue(priceTicks, position.lots()).compareTo(threshold) < 0;
+            foundTicks = isLiquidated ? priceTicks : foundTicks;
+            if (isLiquidated == (position.lots() > 0)) {
+                lowTicks = priceTicks + 1;
+            } else {
+                highTicks = priceTicks - 1;
+            }
+        }
+        return foundTicks;
+    }
+
+    /** Returns a position's signed notional less its maintenance margin. */
+    private BigDecimal computeNetValue(long priceTicks, long lots) {
+        BigDecimal value = market.getParameters()
+                .toPrice(priceTicks)
+                .multiply(market.getParameters().toQuantity(lots));
+        BigDecimal notional = value.abs();
+        Bracket bracket = brackets.getFirst();
+        for (Bracket candidate : brackets) {
+            bracket = candidate.floor().compareTo(notional) <= 0 ? candidate : bracket;
+        }
+        return value.subtract(notional.multiply(bracket.ratio())).add(bracket.deduction());
+    }
+}
