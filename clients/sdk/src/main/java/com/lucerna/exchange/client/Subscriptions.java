@@ -41,6 +41,8 @@ final class Subscriptions {
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final FrameCodecs codecs;
     private final SessionListener listener;
+    /** The market stream of the latest event. Gateways send a market's events in blocks, so most events share it. */
+    private @Nullable Subscription lastMarket;
 
     Subscriptions(FrameCodecs codecs, SessionListener listener) {
         this.codecs = codecs;
@@ -51,12 +53,14 @@ final class Subscriptions {
             FeedKind feed, int marketId, long fromSequence, int levelCount, int intervalMs, @Nullable Link link) {
         var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs);
         subscriptions.put(computeKey(feed, marketId), subscription);
+        lastMarket = null;
         if (link != null) {
             sendSubscribe(link, subscription);
         }
     }
 
     void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
+        lastMarket = null;
         if (subscriptions.remove(computeKey(feed, marketId)) != null && link != null) {
             codecs.sendMessage(
                     link,
@@ -65,6 +69,7 @@ final class Subscriptions {
     }
 
     void resendAll(Link link) {
+        lastMarket = null;
         for (Subscription subscription : subscriptions.values()) {
             sendSubscribe(link, subscription);
         }
@@ -84,6 +89,7 @@ final class Subscriptions {
     }
 
     void handleReply(SubscriptionReplyDecoder reply) {
+        lastMarket = null;
         FeedKind feed = reply.feed();
         int marketId = reply.marketId();
         Subscription subscription = subscriptions.get(computeKey(feed, marketId));
@@ -118,6 +124,19 @@ final class Subscriptions {
     }
 
     void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
+        Subscription market = lastMarket;
+        if (market != null
+                && templateId < FIRST_ACCOUNT_TEMPLATE_ID
+                && StreamEvents.getMarketId(buffer, offset) == market.marketId
+                && StreamEvents.getSequence(buffer, offset) == market.nextSequence) {
+            market.lastSequence = market.nextSequence++;
+            listener.onEvent(FeedKind.MARKET, templateId, buffer, offset, length);
+        } else {
+            handleFirstOfBlock(templateId, buffer, offset, length);
+        }
+    }
+
+    private void handleFirstOfBlock(int templateId, DirectBuffer buffer, int offset, int length) {
         Subscription subscription = findSubscription(templateId, buffer, offset);
         if (subscription == null || subscription.isAwaitingReply) {
             return;
@@ -133,6 +152,7 @@ final class Subscriptions {
                 return;
             }
             subscription.lastSequence = sequence;
+            lastMarket = subscription.feed == FeedKind.MARKET && sequence == expectedSequence ? subscription : null;
         }
         listener.onEvent(subscription.feed, templateId, buffer, offset, length);
     }

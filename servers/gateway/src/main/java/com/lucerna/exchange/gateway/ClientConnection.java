@@ -2,13 +2,13 @@ package com.lucerna.exchange.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.lucerna.exchange.gateway.feed.EventBlock;
 import com.lucerna.exchange.gateway.feed.FeedSink;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
-import org.agrona.DirectBuffer;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -129,8 +129,8 @@ final class ClientConnection implements FeedSink {
     }
 
     @Override
-    public void sendEvent(DirectBuffer buffer, int offset, int length) {
-        output.sendEvent(this, buffer, offset, length);
+    public void sendEvents(EventBlock block, int firstIndex) {
+        output.sendEvents(this, block, firstIndex);
     }
 
     @Override

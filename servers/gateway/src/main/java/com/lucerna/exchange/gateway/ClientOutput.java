@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.lucerna.exchange.gateway.feed.EventBlock;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
@@ -79,10 +80,11 @@ final class ClientOutput {
         lazyQueue.add(client.lazyEntry, clock.nanoTime());
     }
 
-    void sendEvent(ClientConnection client, DirectBuffer buffer, int offset, int length) {
-        metrics.events.increment();
-        client.link.send(buffer, offset, length);
-        int templateId = Messages.getTemplateId(buffer, offset);
+    void sendEvents(ClientConnection client, EventBlock block, int firstIndex) {
+        int offset = block.findFrameOffset(firstIndex);
+        metrics.events.add(block.getEventCount() - firstIndex);
+        client.link.sendFrames(block.getBuffer(), offset, block.getLength() - offset);
+        int templateId = Messages.getTemplateId(block.getBuffer(), offset + Integer.BYTES);
         if (templateId == OrderEventDecoder.TEMPLATE_ID || templateId == DepthReplyDecoder.TEMPLATE_ID) {
             lazyQueue.add(client.lazyEntry, clock.nanoTime());
         } else {

@@ -12,8 +12,6 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -96,7 +94,6 @@ final class DepthFeed {
     private final PriorityQueue<Subscriber> schedule =
             new PriorityQueue<>((first, second) -> Long.signum(first.dueNs - second.dueNs));
 
-    private final MutableDirectBuffer scratchBuffer = new ExpandableArrayBuffer();
     private final DepthQueryEncoder queryEncoder = new DepthQueryEncoder();
     private final byte[] query = new byte[Messages.HEADER_BYTES + DepthQueryEncoder.BLOCK_LENGTH];
     private final UnsafeBuffer queryBuffer = new UnsafeBuffer(query);
@@ -231,7 +228,7 @@ final class DepthFeed {
             return false;
         }
         subscriber.sentSequence = snapshot.getSequence();
-        subscriber.sink.sendEvent(scratchBuffer, 0, snapshot.copyLevels(subscriber.levelCount, scratchBuffer));
+        subscriber.sink.sendEvents(snapshot.getBlock(subscriber.levelCount), 0);
         return true;
     }
 }

@@ -18,6 +18,9 @@ final class DepthSnapshot {
     private final DepthReplyDecoder decoder = new DepthReplyDecoder();
     private final GroupSizeEncodingDecoder groupDecoder = new GroupSizeEncodingDecoder();
     private final GroupSizeEncodingEncoder groupEncoder = new GroupSizeEncodingEncoder();
+    private final MutableDirectBuffer scratchBuffer = new ExpandableArrayBuffer();
+    private final EventBlock block = new EventBlock();
+    private int blockLevelCount;
     private long sequence = -1;
     private int requestedLevelCount;
 
@@ -35,9 +38,20 @@ final class DepthSnapshot {
         long replySequence = wrapDecoder(decoder, buffer, offset).sequence();
         if (replySequence >= sequence) {
             sequence = replySequence;
+            blockLevelCount = 0;
             requestedLevelCount = levelCount;
             message.putBytes(0, buffer, offset, length);
         }
+    }
+
+    /** Returns the reply with at most {@code levelCount} levels a side. It is valid until the next call. */
+    EventBlock getBlock(int levelCount) {
+        if (levelCount != blockLevelCount) {
+            blockLevelCount = levelCount;
+            block.clear();
+            block.appendEvent(scratchBuffer, 0, copyLevels(levelCount, scratchBuffer));
+        }
+        return block;
     }
 
     /** Writes the reply with at most {@code levelCount} levels a side at offset 0, and returns its length. */

@@ -94,7 +94,15 @@ public final class FeedRelay implements LinkListener {
         }
 
         @Override
-        public void sendEvent(DirectBuffer buffer, int offset, int length) {
+        public void sendEvents(EventBlock block, int firstIndex) {
+            for (int offset = block.findFrameOffset(firstIndex);
+                    offset < block.getLength();
+                    offset += Integer.BYTES + block.getEventLength(offset)) {
+                appendRecord(block.getBuffer(), offset + Integer.BYTES, block.getEventLength(offset));
+            }
+        }
+
+        private void appendRecord(DirectBuffer buffer, int offset, int length) {
             OutputRecord.putHeader(
                     downstream.records, downstream.recordsLength, OutputRecord.ROUTE_MARKET, marketId, length);
             downstream.records.putBytes(downstream.recordsLength + OutputRecord.HEADER_BYTES, buffer, offset, length);

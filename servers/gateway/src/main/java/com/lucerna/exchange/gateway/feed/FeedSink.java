@@ -2,12 +2,11 @@ package com.lucerna.exchange.gateway.feed;
 
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
-import org.agrona.DirectBuffer;
 
 /** The receiver of a subscription. No method may cancel a subscription. */
 public interface FeedSink {
-    /** Queues an event, which may wait briefly for another write to the same socket. */
-    void sendEvent(DirectBuffer buffer, int offset, int length);
+    /** Queues the events of {@code block} from {@code firstIndex} on. */
+    void sendEvents(EventBlock block, int firstIndex);
 
     void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence);
 

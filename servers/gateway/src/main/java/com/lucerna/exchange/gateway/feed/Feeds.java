@@ -47,6 +47,7 @@ public final class Feeds {
     private final FeedChannel bulkChannel = new FeedChannel();
     private final Long2ObjectHashMap<SequencedStream> streams = new Long2ObjectHashMap<>();
     private final FillStream fills = new FillStream(liveChannel);
+    private final BlockPublisher publisher = new BlockPublisher();
     private final DepthFeed depth;
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
     private final StreamStartDecoder startDecoder = new StreamStartDecoder();
@@ -77,7 +78,8 @@ public final class Feeds {
         long streamId = getStreamId(kind.value(), key);
         SequencedStream stream = streams.get(streamId);
         if (stream == null) {
-            stream = new SequencedStream(kind, key, liveChannel, bulkChannel, () -> streams.remove(streamId));
+            stream =
+                    new SequencedStream(kind, key, liveChannel, bulkChannel, publisher, () -> streams.remove(streamId));
             streams.put(streamId, stream);
         }
         return stream.subscribe(sink, fromSequence);
@@ -107,6 +109,7 @@ public final class Feeds {
     }
 
     public void pollTimers(long nowNs) {
+        publisher.publishBlocks();
         depth.sendDueSnapshots(nowNs);
         if (nowNs - nextSelectionNs < 0) {
             return;

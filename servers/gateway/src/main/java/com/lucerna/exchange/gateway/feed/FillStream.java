@@ -29,6 +29,7 @@ final class FillStream {
 
     private final FeedChannel channel;
     private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+    private final EventBlock block = new EventBlock();
     private int pendingStartCount;
 
     /** The first input position that some subscriber may still lack, or 0. */
@@ -95,10 +96,12 @@ final class FillStream {
     }
 
     void onEvent(DirectBuffer buffer, int offset, int length) {
+        block.clear();
+        block.appendEvent(buffer, offset, length);
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
             if (subscriber.isAnnounced) {
-                subscriber.sink.sendEvent(buffer, offset, length);
+                subscriber.sink.sendEvents(block, 0);
             }
         }
     }

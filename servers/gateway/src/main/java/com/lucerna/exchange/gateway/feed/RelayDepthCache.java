@@ -9,7 +9,6 @@ import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import java.util.Iterator;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -35,9 +34,9 @@ final class RelayDepthCache {
         }
 
         @Override
-        public void sendEvent(DirectBuffer buffer, int offset, int length) {
-            reply.putBytes(0, buffer, offset, length);
-            replyLength = length;
+        public void sendEvents(EventBlock block, int firstIndex) {
+            replyLength = block.getEventLength(0);
+            reply.putBytes(0, block.getBuffer(), Integer.BYTES, replyLength);
         }
 
         @Override

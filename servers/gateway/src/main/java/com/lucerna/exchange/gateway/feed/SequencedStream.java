@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One market's or account's stream and its subscribers on this shard. Live events come over one channel. A subscriber
@@ -13,6 +14,8 @@ import org.agrona.DirectBuffer;
 final class SequencedStream {
     /** The sequence number of a stream whose next event will name it. */
     private static final long UNKNOWN = 0;
+
+    private static final int MAX_BLOCK_BYTES = 16 << 10;
 
     /** This stream's subscription on one channel. */
     private final class Upstream {
@@ -102,17 +105,32 @@ final class SequencedStream {
     private final Upstream live;
     private final Upstream replay;
     private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+    private final BlockPublisher publisher;
     private boolean isReplayDue;
+    /** Consecutive events of {@link #blockSource} from {@link #blockSequence} on, which no other field reflects yet. */
+    private @Nullable EventBlock block;
 
-    SequencedStream(StreamKind kind, int key, FeedChannel liveChannel, FeedChannel replayChannel, Runnable onUnused) {
+    private Upstream blockSource;
+    private long blockSequence;
+
+    SequencedStream(
+            StreamKind kind,
+            int key,
+            FeedChannel liveChannel,
+            FeedChannel replayChannel,
+            BlockPublisher publisher,
+            Runnable onUnused) {
+        this.publisher = publisher;
         this.kind = kind;
         this.key = key;
         this.onUnused = onUnused;
         live = new Upstream(liveChannel);
         replay = new Upstream(replayChannel);
+        blockSource = live;
     }
 
     Subscription subscribe(FeedSink sink, long fromSequence) {
+        publishBlock();
         var subscriber = new Subscriber(sink, fromSequence);
         subscribers.add(subscriber);
         if (live.subscriberCount++ == 0) {
@@ -161,6 +179,7 @@ final class SequencedStream {
     }
 
     void onChannelClose(FeedChannel channel) {
+        publishBlock();
         Upstream upstream = getUpstream(channel);
         if (upstream.isStarted) {
             upstream.resumePosition = Math.max(upstream.resumePosition, channel.getPosition());
@@ -172,6 +191,7 @@ final class SequencedStream {
     }
 
     void onStart(FeedChannel channel, long nextSequence, boolean isGapReported) {
+        publishBlock();
         Upstream upstream = getUpstream(channel);
         if (upstream.pendingStartCount == 0 || --upstream.pendingStartCount > 0) {
             return;
@@ -211,27 +231,54 @@ final class SequencedStream {
 
     void onEvent(FeedChannel channel, long sequence, DirectBuffer buffer, int offset, int length) {
         Upstream upstream = getUpstream(channel);
-        boolean isInOrder = upstream.isStarted && sequence >= upstream.nextSequence;
-        if (isInOrder) {
-            upstream.nextSequence = sequence + 1;
+        if (block != null
+                && (!upstream.equals(blockSource)
+                        || sequence != blockSequence + block.getEventCount()
+                        || block.getLength() >= MAX_BLOCK_BYTES)) {
+            publishBlock();
+        }
+        if (block == null) {
+            block = publisher.acquireBlock(this);
+            blockSource = upstream;
+            blockSequence = sequence;
+        }
+        block.appendEvent(buffer, offset, length);
+    }
+
+    /** Delivers the collected events, if there are any. */
+    void publishBlock() {
+        EventBlock events = block;
+        if (events == null) {
+            return;
+        }
+        block = null;
+        long endSequence = blockSequence + events.getEventCount();
+        long firstNewSequence = endSequence;
+        if (blockSource.isStarted) {
+            firstNewSequence = Math.max(blockSequence, blockSource.nextSequence);
+            blockSource.nextSequence = Math.max(endSequence, blockSource.nextSequence);
         }
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
-            if (sequence < subscriber.minSequence) {
-                continue;
-            }
-            if (subscriber.nextSequence < sequence && isInOrder && subscriber.source.equals(upstream)) {
+            long resumeSequence = Math.max(firstNewSequence, subscriber.minSequence);
+            long firstSequence = Math.max(blockSequence, subscriber.minSequence);
+            if (subscriber.nextSequence < firstSequence
+                    && resumeSequence < endSequence
+                    && subscriber.source.equals(blockSource)) {
                 if (subscriber.nextSequence != UNKNOWN) {
-                    subscriber.announce(SubscriptionStatus.GAP, sequence);
+                    subscriber.announce(SubscriptionStatus.GAP, resumeSequence);
                 }
-                subscriber.nextSequence = sequence;
+                subscriber.nextSequence = resumeSequence;
             }
-            if (subscriber.nextSequence == sequence && subscriber.isAnnounced) {
-                subscriber.nextSequence++;
-                subscriber.sink.sendEvent(buffer, offset, length);
+            if (subscriber.isAnnounced
+                    && subscriber.nextSequence >= firstSequence
+                    && subscriber.nextSequence < endSequence) {
+                subscriber.sink.sendEvents(events, (int) (subscriber.nextSequence - blockSequence));
+                subscriber.nextSequence = endSequence;
             }
             subscriber.leaveReplayIfCaughtUp();
         }
+        publisher.releaseBlock(events);
     }
 
     private Upstream getUpstream(FeedChannel channel) {
