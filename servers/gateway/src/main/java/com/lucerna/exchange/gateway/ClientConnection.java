@@ -43,8 +43,8 @@ final class ClientConnection implements FeedSink {
     // ClientOutput
     long lastHeartbeatNs;
     boolean isInAnswerQueue;
-    final FlushQueue.Entry promptEntry = new FlushQueue.Entry(this);
-    final FlushQueue.Entry lazyEntry = new FlushQueue.Entry(this);
+    boolean isInEventQueue;
+    long eventTimeNs;
 
     // SessionService
     byte @Nullable [] challenge;

@@ -1,16 +1,12 @@
 package com.lucerna.exchange.gateway;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.gateway.feed.EventBlock;
 import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
-import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
-import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
@@ -22,22 +18,14 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * Encodes frames for clients and schedules the flushes. A socket write is most of a shard's cost, so only an answer is
- * flushed at once. An event goes with the connection's next answer, or after a delay when the shard has nothing else
- * to do (journal/gateway-flushes.md).
+ * Encodes frames for clients and schedules the flushes. A socket write is most of a shard's cost, so answers are flushed
+ * first, and events when no answer waits (journal/gateway-flushes.md).
  */
 final class ClientOutput {
-    /** For market events, fills and balances, on which a trader acts. */
-    private static final long PROMPT_DELAY_NS = MICROSECONDS.toNanos(1_000);
+    /** The wait after which events are flushed even between answers. */
+    private static final long MAX_EVENT_DELAY_NS = MILLISECONDS.toNanos(2);
 
-    private static final long MAX_PROMPT_DELAY_NS = MICROSECONDS.toNanos(2_500);
-
-    /** For order events, which mostly repeat a result, and for conflated depth and heartbeats. */
-    private static final long LAZY_DELAY_NS = MILLISECONDS.toNanos(10);
-
-    private static final long MAX_LAZY_DELAY_NS = MILLISECONDS.toNanos(30);
-
-    private static final int MIN_ANSWER_FLUSHES = 8;
+    private static final int MIN_FLUSH_COUNT = 8;
 
     private static final int MAX_TEXT_LENGTH = 254;
 
@@ -46,8 +34,7 @@ final class ClientOutput {
     private final Consumer<ClientConnection> afterFlush;
     private final MessageWriter writer = new MessageWriter();
     private final ArrayDeque<ClientConnection> answerQueue = new ArrayDeque<>();
-    private final FlushQueue promptQueue = new FlushQueue(PROMPT_DELAY_NS, MAX_PROMPT_DELAY_NS, this::flushClient);
-    private final FlushQueue lazyQueue = new FlushQueue(LAZY_DELAY_NS, MAX_LAZY_DELAY_NS, this::flushClient);
+    private final ArrayDeque<ClientConnection> eventQueue = new ArrayDeque<>();
     private final RefusedEncoder refusedEncoder = new RefusedEncoder();
     private final SubscriptionReplyEncoder subscriptionReplyEncoder = new SubscriptionReplyEncoder();
 
@@ -74,21 +61,24 @@ final class ClientOutput {
         }
     }
 
-    /** As {@link #send(ClientConnection, MessageEncoderFlyweight)}, with the lowest priority. */
-    void sendLazily(ClientConnection client, MessageEncoderFlyweight encoder) {
+    /** As {@link #send(ClientConnection, MessageEncoderFlyweight)}, with the priority of an event. */
+    void sendNotice(ClientConnection client, MessageEncoderFlyweight encoder) {
         client.link.send(writer.getBuffer(), 0, MessageWriter.getMessageLength(encoder));
-        lazyQueue.add(client.lazyEntry, clock.nanoTime());
+        scheduleEventFlush(client);
     }
 
     void sendEvents(ClientConnection client, EventBlock block, int firstIndex) {
         int offset = block.findFrameOffset(firstIndex);
         metrics.events.add(block.getEventCount() - firstIndex);
         client.link.sendFrames(block.getBuffer(), offset, block.getLength() - offset);
-        int templateId = Messages.getTemplateId(block.getBuffer(), offset + Integer.BYTES);
-        if (templateId == OrderEventDecoder.TEMPLATE_ID || templateId == DepthReplyDecoder.TEMPLATE_ID) {
-            lazyQueue.add(client.lazyEntry, clock.nanoTime());
-        } else {
-            promptQueue.add(client.promptEntry, clock.nanoTime());
+        scheduleEventFlush(client);
+    }
+
+    private void scheduleEventFlush(ClientConnection client) {
+        if (!client.isInEventQueue) {
+            client.isInEventQueue = true;
+            client.eventTimeNs = clock.nanoTime();
+            eventQueue.add(client);
         }
     }
 
@@ -108,14 +98,13 @@ final class ClientOutput {
         if (status == SubscriptionStatus.GAP) {
             metrics.streamGaps.increment();
         }
-        sendLazily(
+        sendNotice(
                 client,
                 begin(subscriptionReplyEncoder)
                         .feed(feed)
                         .marketId(marketId)
                         .status(status)
                         .nextSequence(nextSequence));
-        promptQueue.add(client.promptEntry, clock.nanoTime());
     }
 
     void sendClosing(ClientConnection client, CloseReason reason, String message) {
@@ -127,12 +116,14 @@ final class ClientOutput {
                         .message(message.substring(0, Math.min(message.length(), MAX_TEXT_LENGTH))));
     }
 
-    /**
-     * Flushes some connections that have answers, and returns their count. A few keep the next poll of the network near.
-     * A quarter of a long queue keeps a flood of input from starving the answers.
-     */
+    /** A few flushes keep the next poll near. A quarter of a long queue keeps a flood of input from starving it. */
+    private static int getMaxFlushCount(ArrayDeque<ClientConnection> queue) {
+        return Math.max(MIN_FLUSH_COUNT, queue.size() / 4);
+    }
+
+    /** Flushes some connections that have answers, and returns their count. */
     int flushAnswers() {
-        int maxFlushCount = Math.max(MIN_ANSWER_FLUSHES, answerQueue.size() / 4);
+        int maxFlushCount = getMaxFlushCount(answerQueue);
         int flushCount = 0;
         for (; flushCount < maxFlushCount && !answerQueue.isEmpty(); flushCount++) {
             ClientConnection client = answerQueue.removeFirst();
@@ -142,18 +133,27 @@ final class ClientOutput {
         return flushCount;
     }
 
-    /** Flushes some connections whose events are due, and returns their count. */
+    /** Flushes one connection's events if {@code isIdle}, and some that are overdue. Returns the number of connections. */
     int flushEvents(boolean isIdle) {
-        int flushCount = promptQueue.flushDue(clock.nanoTime(), isIdle);
-        return flushCount + lazyQueue.flushDue(clock.nanoTime(), isIdle && flushCount == 0);
+        int maxFlushCount = getMaxFlushCount(eventQueue);
+        int flushCount = 0;
+        for (; flushCount < maxFlushCount && !eventQueue.isEmpty(); flushCount++) {
+            boolean isOverdue = clock.nanoTime() - eventQueue.getFirst().eventTimeNs >= MAX_EVENT_DELAY_NS;
+            if (!isOverdue && !(isIdle && flushCount == 0)) {
+                break;
+            }
+            ClientConnection client = eventQueue.removeFirst();
+            client.isInEventQueue = false;
+            flushClient(client);
+        }
+        return flushCount;
     }
 
     private void flushClient(ClientConnection client) {
         if (client.state == ClientConnection.State.CLOSED) {
             return;
         }
-        client.promptEntry.markFlushed();
-        client.lazyEntry.markFlushed();
+
         client.link.flush();
         metrics.clientFlushes.increment();
         afterFlush.accept(client);

@@ -204,7 +204,7 @@ final class ClientTable {
         } else if (nowNs - client.lastHeartbeatNs >= HEARTBEAT_INTERVAL_NS) {
             // A busy client needs it too: with a stale estimate of log time all its requests would expire.
             client.lastHeartbeatNs = nowNs;
-            output.sendLazily(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
+            output.sendNotice(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
         }
         sweptQueueBytes += checkQueue(client);
     }

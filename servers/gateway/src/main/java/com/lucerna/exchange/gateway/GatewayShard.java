@@ -112,16 +112,16 @@ public final class GatewayShard implements Agent {
         }
         clock.update(nowNs);
         int workCount = network.poll();
-        workCount += sender.poll(nowNs);
-        workCount += output.flushAnswers();
-        // Timers wait for an idle duty cycle, but for no longer than one more interval.
-        if (nowNs - nextTickNs >= (workCount == 0 ? 0 : TICK_INTERVAL_NS)) {
+        int orderWorkCount = sender.poll(nowNs) + output.flushAnswers();
+        // Timers wait for a duty cycle without requests or answers, but for no longer than one more interval.
+        if (nowNs - nextTickNs >= (orderWorkCount == 0 ? 0 : TICK_INTERVAL_NS)) {
             nextTickNs = nowNs + TICK_INTERVAL_NS;
             pollTimers(nowNs);
-            workCount += sender.poll(nowNs) + output.flushAnswers();
+            orderWorkCount += sender.poll(nowNs) + output.flushAnswers();
         }
         feeds.flush();
-        workCount += output.flushEvents(/* isIdle= */ workCount == 0);
+        boolean isIdle = orderWorkCount == 0;
+        workCount += orderWorkCount + feeds.getPublicFeeds().sendDueDepth(nowNs, isIdle) + output.flushEvents(isIdle);
         if (workCount > 0) {
             metrics.dutyCycleNs.recordValue(systemClock.nanoTime() - nowNs);
         }

@@ -9,11 +9,14 @@ import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conflated feed. Each market and {@link DepthTier} is queried up to twice per interval, however many subscribe to
@@ -25,7 +28,8 @@ final class DepthFeed {
     private static final int KEY_BITS = 18;
     private static final long QUERY_TIMEOUT_NS = SECONDS.toNanos(1);
     private static final int QUERIES_PER_INTERVAL = 2;
-    private static final int MAX_SUBSCRIBERS_PER_POLL = 512;
+    /** Snapshots wait this long for a burst of requests to end. */
+    private static final long MAX_DELAY_NS = MILLISECONDS.toNanos(50);
 
     /** A subscriber with more queued than this skips snapshots until it has read them. */
     private static final long CONFLATION_THRESHOLD_BYTES = 64 << 10;
@@ -50,6 +54,11 @@ final class DepthFeed {
                     MILLISECONDS.toNanos(DepthTier.selectTier(levelCount).minIntervalMs));
         }
 
+        void countDemand(int difference) {
+            market.countsByQueryIntervalNs.merge(getQueryIntervalNs(), difference, DepthFeed::addCounts);
+            market.countsByLevelCount.merge(levelCount, difference, DepthFeed::addCounts);
+        }
+
         void scheduleAfter(long nowNs) {
             dueNs = nowNs + intervalNs - Math.floorMod(nowNs - Math.floorMod(sink.getPhase(), intervalNs), intervalNs);
             schedule.add(this);
@@ -58,6 +67,7 @@ final class DepthFeed {
         @Override
         void remove() {
             market.subscribers.remove(this);
+            countDemand(-1);
             if (market.subscribers.getSize() == 0) {
                 marketsByKey.remove(market.key);
             }
@@ -72,6 +82,8 @@ final class DepthFeed {
         final int marketId;
         final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
         final DepthSnapshot snapshot = new DepthSnapshot();
+        final NavigableMap<Long, Integer> countsByQueryIntervalNs = new TreeMap<>();
+        final NavigableMap<Integer, Integer> countsByLevelCount = new TreeMap<>();
         boolean hasNewDemand;
         long queryIntervalNs;
         int queryLevelCount;
@@ -105,6 +117,11 @@ final class DepthFeed {
         this.random = random;
     }
 
+    /** Returns null for a sum of 0, which removes the map entry. */
+    private static @Nullable Integer addCounts(int first, int second) {
+        return first + second == 0 ? null : first + second;
+    }
+
     /** The ids of this feed's queries are negative, with the key of the market and tier in their low bits. */
     static boolean ownsQuery(long queryId) {
         return queryId < 0;
@@ -116,6 +133,7 @@ final class DepthFeed {
         var subscriber = new Subscriber(
                 sink, market, levelCount, MILLISECONDS.toNanos(DepthTier.limitIntervalMs(levelCount, intervalMs)));
         market.subscribers.add(subscriber);
+        subscriber.countDemand(1);
         subscriberCount++;
         subscriber.scheduleAfter(nowNs);
         sink.sendSubscriptionReply(FeedKind.DEPTH, marketId, SubscriptionStatus.ACTIVE, 0);
@@ -144,13 +162,8 @@ final class DepthFeed {
 
     private void sendQuery(Market market, long nowNs) {
         market.hasNewDemand = false;
-        market.queryIntervalNs = Long.MAX_VALUE;
-        market.queryLevelCount = 0;
-        for (int index = 0; index < market.subscribers.getSize(); index++) {
-            Subscriber subscriber = market.subscribers.get(index);
-            market.queryIntervalNs = Math.min(market.queryIntervalNs, subscriber.getQueryIntervalNs());
-            market.queryLevelCount = Math.max(market.queryLevelCount, subscriber.levelCount);
-        }
+        market.queryIntervalNs = market.countsByQueryIntervalNs.firstKey();
+        market.queryLevelCount = market.countsByLevelCount.lastKey();
         market.queryTimeNs = nowNs;
         market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
         market.queryId = Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
@@ -198,18 +211,21 @@ final class DepthFeed {
         }
     }
 
-    void sendDueSnapshots(long nowNs) {
-        for (int count = 0; count < MAX_SUBSCRIBERS_PER_POLL; count++) {
-            Subscriber subscriber = schedule.peek();
-            if (subscriber == null || subscriber.dueNs - nowNs > 0) {
-                return;
-            }
-            schedule.remove();
+    /** Serves the subscriptions that share the earliest due time, which normally are those of one sink. */
+    int sendDueSnapshots(long nowNs, boolean isIdle) {
+        if (schedule.isEmpty() || nowNs - schedule.element().dueNs < (isIdle ? 0 : MAX_DELAY_NS)) {
+            return 0;
+        }
+        long dueNs = schedule.element().dueNs;
+        int servedCount = 0;
+        for (; !schedule.isEmpty() && schedule.element().dueNs == dueNs; servedCount++) {
+            Subscriber subscriber = schedule.remove();
             if (subscriber.listIndex >= 0) {
                 sendSnapshot(subscriber);
                 subscriber.scheduleAfter(nowNs);
             }
         }
+        return servedCount;
     }
 
     /** The snapshots of a sink's other markets are due at the same time, and do not show that it reads slowly. */

@@ -108,9 +108,14 @@ public final class Feeds {
         return liveChannel.isResponsive(nowNs) && bulkChannel.isResponsive(nowNs);
     }
 
+    /** Serves one sink's depth subscriptions if {@code isIdle} or if they are overdue, and returns their count. */
+    public int sendDueDepth(long nowNs, boolean isIdle) {
+        return depth.sendDueSnapshots(nowNs, isIdle);
+    }
+
     public void pollTimers(long nowNs) {
         publisher.publishBlocks();
-        depth.sendDueSnapshots(nowNs);
+
         if (nowNs - nextSelectionNs < 0) {
             return;
         }
