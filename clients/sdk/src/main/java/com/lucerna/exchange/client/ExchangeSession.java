@@ -1,7 +1,11 @@
 package com.lucerna.exchange.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
 import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
@@ -16,12 +20,16 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One exactly-once session. It reconnects, resends what is unanswered and resumes its subscriptions by itself, and
  * allocates nothing per request. Use it only on the thread of its {@link SessionGroup}; {@link ExchangeClient} is the
  * thread-safe interface.
+ *
+ * <p>{@code MARKET} streams and book pages use a second connection, opened at the first such subscription, so that results
+ * never wait behind them in a socket or in the gateway.
  */
 public final class ExchangeSession {
     /** Returned by {@link #submit} when it takes nothing. */
@@ -38,6 +46,9 @@ public final class ExchangeSession {
     private final RequestSender requests;
     private final PendingReads reads;
     private final Subscriptions subscriptions;
+    private @Nullable ExchangeSession marketData;
+    private boolean isOnline;
+    private long lastReadId;
     private boolean hasLoggedIn;
     private boolean isClosed;
     private boolean isFlushScheduled;
@@ -62,7 +73,11 @@ public final class ExchangeSession {
     /** Goes online at the next gateway, or moves there if it is online. */
     public void connect() {
         if (!isClosed) {
+            isOnline = true;
             connector.preferNextGateway();
+            if (marketData != null) {
+                marketData.connect();
+            }
         }
     }
 
@@ -90,8 +105,15 @@ public final class ExchangeSession {
 
     /** Sends a query made by {@link Queries}, and returns the id that its reply or refusal will carry. */
     public long read(byte[] query) {
-        scheduleFlush();
-        return reads.addRead(query, group.getNowMs(), connector.getLink());
+        ExchangeSession target = marketData != null && isBookQuery(query) ? marketData : this;
+        target.scheduleFlush();
+        target.reads.addRead(++lastReadId, query, group.getNowMs(), target.getLink());
+        return lastReadId;
+    }
+
+    private static boolean isBookQuery(byte[] query) {
+        return query.length >= Messages.HEADER_BYTES
+                && Messages.getTemplateId(new UnsafeBuffer(query), 0) == BookQueryDecoder.TEMPLATE_ID;
     }
 
     /**
@@ -100,8 +122,34 @@ public final class ExchangeSession {
      * @param fromSequence the first event expected, or 0 for the next one
      */
     public void subscribe(FeedKind feed, int marketId, long fromSequence) {
-        scheduleFlush();
-        subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, connector.getLink());
+        if (feed == FeedKind.MARKET
+                && marketData == null
+                && !isClosed
+                && !Limits.isMarketDataSession(options.apiKey().keyId(), options.slot())) {
+            openMarketData();
+        }
+        ExchangeSession target = selectSession(feed);
+        target.scheduleFlush();
+        target.subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, target.getLink());
+    }
+
+    private void openMarketData() {
+        marketData = group.createSession(
+                options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot()).withCancelOnDisconnect(false),
+                new MarketDataListener(listener, this::handleMarketDataFailure));
+        if (isOnline) {
+            marketData.connect();
+        }
+    }
+
+    private void handleMarketDataFailure() {
+        ExchangeSession failed = requireNonNull(marketData);
+        marketData = null;
+        failed.subscriptions.rejectAll();
+    }
+
+    private ExchangeSession selectSession(FeedKind feed) {
+        return feed == FeedKind.MARKET && marketData != null ? marketData : this;
     }
 
     /** Subscribes to the conflated feed: the best {@code levelCount} levels, at most once in {@code intervalMs}. */
@@ -111,8 +159,9 @@ public final class ExchangeSession {
     }
 
     public void unsubscribe(FeedKind feed, int marketId) {
-        scheduleFlush();
-        subscriptions.removeSubscription(feed, marketId, connector.getLink());
+        ExchangeSession target = selectSession(feed);
+        target.scheduleFlush();
+        target.subscriptions.removeSubscription(feed, marketId, target.getLink());
     }
 
     /** Goes offline until {@link #connect()}, without cancel-on-disconnect. Unanswered requests are kept. */
@@ -130,6 +179,10 @@ public final class ExchangeSession {
      * This is how a test stages a lost or a silent connection.
      */
     public @Nullable Link detachLink() {
+        isOnline = false;
+        if (marketData != null) {
+            marketData.logOut();
+        }
         return connector.detachLink();
     }
 
@@ -138,12 +191,20 @@ public final class ExchangeSession {
         return connector.getLink();
     }
 
+    /** Returns the link that carries {@code feed}, or null while there is none. */
+    public @Nullable Link getLink(FeedKind feed) {
+        return selectSession(feed).getLink();
+    }
+
     /** Logs out for good. Requests that were sent and not answered are reported as unknown. */
     public void close() {
         if (!isClosed) {
             logOut();
             isClosed = true;
             expireHeldRequests(Long.MAX_VALUE);
+            if (marketData != null) {
+                marketData.close();
+            }
         }
     }
 

@@ -15,20 +15,18 @@ final class PendingReads {
     private final Map<Long, PendingRead> reads = new LinkedHashMap<>();
     private final FrameCodecs codecs;
     private final SessionListener listener;
-    private long lastReadId;
 
     PendingReads(FrameCodecs codecs, SessionListener listener) {
         this.codecs = codecs;
         this.listener = listener;
     }
 
-    long addRead(byte[] query, long nowMs, @Nullable Link link) {
+    void addRead(long readId, byte[] query, long nowMs, @Nullable Link link) {
         var read = new PendingRead(new UnsafeBuffer(query), nowMs);
-        reads.put(++lastReadId, read);
+        reads.put(readId, read);
         if (link != null) {
-            sendRead(link, lastReadId, read.query());
+            sendRead(link, readId, read.query());
         }
-        return lastReadId;
     }
 
     void resendAll(Link link) {

@@ -8,6 +8,8 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
 import com.lucerna.exchange.transport.Link;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,13 @@ final class Subscriptions {
                     link,
                     codecs.writer.begin(new UnsubscribeEncoder()).feed(feed).marketId(marketId));
         }
+    }
+
+    /** Ends every subscription, and reports it as rejected. */
+    void rejectAll() {
+        List<Subscription> rejected = new ArrayList<>(subscriptions.values());
+        subscriptions.clear();
+        rejected.forEach(subscription -> listener.onSubscription(subscription.feed, subscription.marketId, false));
     }
 
     void resendAll(Link link) {

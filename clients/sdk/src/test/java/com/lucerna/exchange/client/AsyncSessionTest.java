@@ -60,6 +60,13 @@ final class AsyncSessionTest {
                 }
 
                 @Override
+                public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+                    if (!isAccepted) {
+                        notifications.add("rejected marketId=" + marketId);
+                    }
+                }
+
+                @Override
                 public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
                     notifications.add("gap isMarked=" + isMarked);
                 }
@@ -179,8 +186,9 @@ final class AsyncSessionTest {
 
     @Test
     void resumesStreamFromTheNextSequenceAndReportsUnmarkedGap() {
-        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        answerLogin(LoginStatus.ACCEPTED, 0);
         session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
         acceptSubscription(first);
         deliverBookEvent(first, 41, BookAction.ADD, 1, 100, 5);
         first.close();
@@ -194,11 +202,38 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void takesMarketStreamsOnASecondConnectionThatEndsWithTheSession() {
+        ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        session.getSession().subscribe(FeedKind.MARKET, 4, 0);
+        ScriptedLink feedLink = answerLogin(LoginStatus.ACCEPTED, 0);
+
+        assertThat(network.links).containsExactly(orderLink, feedLink);
+        assertThat(orderLink.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(feedLink.takeFrames(SubscribeDecoder.TEMPLATE_ID)).hasSize(2);
+        session.close();
+        advanceTime(1_000);
+        assertThat(network.links).hasSize(2).noneMatch(ScriptedLink::isOpen);
+    }
+
+    @Test
+    void tradesOnWhenTheMarketDataLoginFails() {
+        ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        answerLogin(LoginStatus.WRONG_SLOT, 0);
+        submitCancels(1);
+
+        assertThat(notifications).containsExactly("rejected marketId=3");
+        assertThat(takeRequests(orderLink)).containsExactly("1 confirmed=0 [1]");
+    }
+
+    @Test
     void buildsBookFromPagesReadWhileItChanges() {
-        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
         List<Depth> depths = new ArrayList<>();
         session.watchBook(3, book -> depths.add(book.getDepth(5)));
-        deliverPage(link, 10, 1, 100, new byte[] {1});
+        deliverPage(orderLink, 10, 1, 100, new byte[] {1});
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
         assertThat(acceptSubscription(link)).isEqualTo(11);
         deliverBookEvent(link, 11, BookAction.REDUCE, 1, 100, 2);
         deliverPage(link, 12, 1, 99, new byte[0]);

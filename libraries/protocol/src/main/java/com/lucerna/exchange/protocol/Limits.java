@@ -11,6 +11,8 @@ public final class Limits {
 
     public static final int MAX_CLIENT_ORDER_ID_LENGTH = 36;
     public static final int MAX_SHARDS_PER_GATEWAY = 16;
+    /** A gateway serves the sessions from this slot on with the threads that it keeps for market data. */
+    public static final int FIRST_MARKET_DATA_SLOT = 1 << 15;
 
     public static final int INSURANCE_ACCOUNT_ID = 0;
     public static final int FEE_ACCOUNT_ID = 1;
@@ -26,4 +28,8 @@ public final class Limits {
     public static final int CASH_DECIMALS = 6;
 
     private Limits() {}
+
+    public static boolean isMarketDataSession(int keyId, int slot) {
+        return keyId == OBSERVER_KEY_ID || slot >= FIRST_MARKET_DATA_SLOT;
+    }
 }

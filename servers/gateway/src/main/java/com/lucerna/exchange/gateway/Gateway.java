@@ -33,11 +33,12 @@ public final class Gateway {
     private final Metrics metrics;
     private final Map<Integer, AccountBudget> budgetsByAccountId = new ConcurrentHashMap<>();
     private List<FeedSource> relays = List.of();
+    private ShardRoles roles = new ShardRoles(1);
 
     /**
      * Creates a gateway without shards.
      *
-     * @param clientAddress where every shard listens
+     * @param clientAddress where the gateway listens
      * @param masterSecrets the secret that API keys derive from, and during a rotation the previous one
      */
     public Gateway(
@@ -55,6 +56,15 @@ public final class Gateway {
         this.directory = directory;
         this.watermarkStore = watermarkStore;
         this.metrics = metrics;
+    }
+
+    /** Sets the number of shards, before any is created. The default is 1. */
+    public void setShardCount(int shardCount) {
+        roles = new ShardRoles(shardCount);
+    }
+
+    public ShardRoles getRoles() {
+        return roles;
     }
 
     /** Names the relaying gateways, before any shard is created. The first shard of each is the relay. */

@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
+import java.net.InetSocketAddress;
 import java.util.function.Function;
 
 /**
@@ -10,6 +11,9 @@ import java.util.function.Function;
  * are listed in {@code META-INF/services/com.lucerna.exchange.gateway.GatewayExtension}.
  */
 public interface GatewayExtension {
+    /** The address at which an extension's network reaches a feed shard. Any other address leads to a trading shard. */
+    InetSocketAddress MARKET_DATA_ADDRESS = InetSocketAddress.createUnresolved("market-data", 0);
+
     /**
      * Starts the service and returns without waiting for a leader. The gateway's client port is already bound. An
      * exception stops the process.

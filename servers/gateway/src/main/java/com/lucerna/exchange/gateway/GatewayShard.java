@@ -1,7 +1,6 @@
 package com.lucerna.exchange.gateway;
 
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,27 +9,14 @@ import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.MessageRole;
-import com.lucerna.exchange.protocol.MessageValidator;
-import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
-import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
-import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
-import com.lucerna.exchange.protocol.sbe.LoginStatus;
-import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
-import com.lucerna.exchange.protocol.sbe.ReadDecoder;
-import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
-import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
-import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
-import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
-import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.Network;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -62,10 +48,9 @@ public final class GatewayShard implements Agent {
     private final ClientTable clients;
     private final ShardFeeds feeds;
     private final SessionService sessions;
-    private final RequestIntake intake;
+
     private final OutcomeTracker outcomes;
     private final ReadService reads;
-    private final SubscriptionService subscriptions;
 
     private long nextTickNs;
     private long lastConnectedNs;
@@ -92,11 +77,22 @@ public final class GatewayShard implements Agent {
         feeds = new ShardFeeds(gateway.getRelays(), linkContext, cluster, random, clusterListener);
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, clients, output);
         sessions = new SessionService(gateway, parts, random, this::releaseConnection);
-        intake = new RequestIntake(parts);
+        var intake = new RequestIntake(parts);
         outcomes = new OutcomeTracker(parts, settings);
         reads = new ReadService(parts, feeds.getOperatorFeeds());
-        subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clock);
-        network.listen(gateway.getClientAddress(), LinkKind.CLIENT, new ClientListener());
+        var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clock);
+        ShardRoles roles = gateway.getRoles();
+        var clientListener = new ClientListener(
+                shardIndex,
+                roles,
+                parts,
+                new ClientListener.Services(sessions, intake, outcomes, reads, subscriptions, this::releaseConnection));
+        roles.addShard(shardIndex, new ShardRoles.Endpoint(network, clientListener));
+        if (roles.acceptsConnections(shardIndex)) {
+            network.listen(gateway.getClientAddress(), LinkKind.CLIENT, clientListener);
+        } else {
+            network.listenInProcess(clientListener);
+        }
     }
 
     @Override
@@ -227,93 +223,6 @@ public final class GatewayShard implements Agent {
         SubscriptionService.cancelAll(client);
         client.state = ClientConnection.State.CLOSED;
         client.link.close();
-    }
-
-    private final class ClientListener implements LinkListener {
-        private final LoginDecoder loginDecoder = new LoginDecoder();
-        private final RequestsDecoder requestsDecoder = new RequestsDecoder();
-        private final ReadDecoder readDecoder = new ReadDecoder();
-        private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
-        private final UnsubscribeDecoder unsubscribeDecoder = new UnsubscribeDecoder();
-
-        @Override
-        public void onOpen(Link link) {
-            var client = new ClientConnection(link, output, clock.nanoTime());
-            link.setAttachment(client);
-            clients.add(client);
-            sessions.sendHello(client);
-        }
-
-        @Override
-        public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-            if (!(link.getAttachment() instanceof ClientConnection client)
-                    || client.state == ClientConnection.State.CLOSED) {
-                return;
-            }
-            client.lastReceiveNs = clock.nanoTime();
-            try {
-                dispatchFrame(client, buffer, offset, length);
-            } catch (ProtocolException exception) {
-                closeConnection(client, CloseReason.PROTOCOL_ERROR, requireNonNull(exception.getMessage()));
-            }
-        }
-
-        private void dispatchFrame(ClientConnection client, DirectBuffer buffer, int offset, int length) {
-            String defect = MessageValidator.findRequestDefect(MessageRole.CLIENT_FRAME, buffer, offset, length);
-            if (defect != null) {
-                if (client.state == ClientConnection.State.AWAITING_LOGIN
-                        && length >= Messages.HEADER_BYTES
-                        && Messages.getTemplateId(buffer, offset) == LoginDecoder.TEMPLATE_ID
-                        && !MessageVersions.isSupported(Messages.getVersion(buffer, offset))) {
-                    sessions.rejectLogin(client, LoginStatus.UNSUPPORTED_VERSION, 0);
-                    return;
-                }
-                throw new ProtocolException(defect);
-            }
-            int templateId = Messages.getTemplateId(buffer, offset);
-            if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
-                return;
-            }
-            if (!client.isFrameExpected(templateId)) {
-                throw new ProtocolException("templateId=" + templateId + " is not valid in state=" + client.state);
-            }
-            switch (templateId) {
-                case RequestsDecoder.TEMPLATE_ID ->
-                    intake.onRequests(client, wrapDecoder(requestsDecoder, buffer, offset));
-                case ReadDecoder.TEMPLATE_ID -> reads.onRead(client, wrapDecoder(readDecoder, buffer, offset));
-                case LoginDecoder.TEMPLATE_ID -> sessions.onLogin(client, wrapDecoder(loginDecoder, buffer, offset));
-                case SubscribeDecoder.TEMPLATE_ID ->
-                    subscriptions.onSubscribe(client, wrapDecoder(subscribeDecoder, buffer, offset));
-                case UnsubscribeDecoder.TEMPLATE_ID ->
-                    SubscriptionService.onUnsubscribe(client, wrapDecoder(unsubscribeDecoder, buffer, offset));
-                case LogoutDecoder.TEMPLATE_ID -> {
-                    if (client.isLoggedIn()) {
-                        client.state = ClientConnection.State.LOGGING_OUT;
-                        outcomes.finishLogoutIfAnswered(client);
-                    } else {
-                        closeConnection(client, CloseReason.LOGGED_OUT, "");
-                    }
-                }
-                default -> throw new IllegalStateException("templateId=" + templateId + " has no handler");
-            }
-        }
-
-        @Override
-        public void onOversizedFrame(Link link, long frameBytes) {
-            if (link.getAttachment() instanceof ClientConnection client) {
-                closeConnection(
-                        client,
-                        CloseReason.PROTOCOL_ERROR,
-                        "frame length=" + frameBytes + " exceeds " + LinkKind.CLIENT.getMaxFrameBytesToServer());
-            }
-        }
-
-        @Override
-        public void onClose(Link link, String reason) {
-            if (link.getAttachment() instanceof ClientConnection client) {
-                releaseConnection(client);
-            }
-        }
     }
 
     private final class ClusterListener implements ClusterLinks.Listener, Feeds.QueryListener {

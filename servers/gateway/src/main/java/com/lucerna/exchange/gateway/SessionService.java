@@ -67,14 +67,19 @@ final class SessionService {
                                 .putChallenge(challenge, 0, challenge.length));
     }
 
-    void onLogin(ClientConnection client, LoginDecoder login) {
+    /** Returns whether the login proves its key, and rejects it otherwise. */
+    boolean authenticate(ClientConnection client, LoginDecoder login) {
         ProtocolException.checkField("cancelOnDisconnect", login.cancelOnDisconnectRaw(), 0, 1);
         ProtocolException.checkField("connectionNumber", login.connectionNumber(), 1, Long.MAX_VALUE);
         if (!isProofValid(client, login)) {
             rejectLogin(client, LoginStatus.BAD_PROOF, 0);
-            return;
+            return false;
         }
         client.link.markAuthenticated();
+        return true;
+    }
+
+    void startSession(ClientConnection client, LoginDecoder login) {
         if (login.keyId() == Limits.OBSERVER_KEY_ID && !parts.clients().isDraining()) {
             client.state = ClientConnection.State.OBSERVING;
             client.budget = Gateway.createObserverBudget(parts.getTimeNs());

@@ -73,8 +73,8 @@ public final class WebApiExtension implements GatewayExtension {
         Function<ApiKey, SessionOptions> optionsFactory =
                 key -> SessionOptions.createDefault(List.of(gateway.resolveAddress()), key)
                         .withSlot(FIRST_SLOT + gatewayIndex);
-        SessionOptions observerOptions =
-                optionsFactory.apply(ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
+        SessionOptions observerOptions = SessionOptions.createDefault(
+                List.of(MARKET_DATA_ADDRESS), ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
         EventLoopGroup connectionLoops =
                 addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forAuxiliaryServer));

@@ -39,7 +39,8 @@ public record Topology(
         int gatewayCount = Math.max(MIN_GATEWAY_COUNT, processCount);
         return new Topology(
                 gatewayCount,
-                Math.clamp(threadCount / gatewayCount, 1, Limits.MAX_SHARDS_PER_GATEWAY),
+                // Two trading shards come with one feed shard.
+                Math.clamp(threadCount / gatewayCount * 3L / 2, 1, Limits.MAX_SHARDS_PER_GATEWAY),
                 processCount,
                 Math.max(1, threadCount / processCount),
                 isCpuPlacementEnabled);

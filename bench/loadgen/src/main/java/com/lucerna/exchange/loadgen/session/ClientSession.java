@@ -264,7 +264,7 @@ public final class ClientSession {
         public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
             feedListener.onEvent(feed, templateId, buffer, offset, length);
             if (throttle != null) {
-                throttle.chargeBytes(length);
+                throttle.chargeBytes(feed, length);
             }
         }
 

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.session;
 
 import com.lucerna.exchange.client.ExchangeSession;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.transport.Link;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,10 @@ final class ReadThrottle {
         this.endSeconds = thread.getContext().clock().getRunSeconds() + durationSeconds;
     }
 
-    void chargeBytes(int byteCount) {
+    void chargeBytes(FeedKind feed, int byteCount) {
         double nowSeconds = thread.getContext().clock().getRunSeconds();
         resumeSeconds = Math.min(endSeconds, Math.max(resumeSeconds, nowSeconds) + byteCount / bytesPerSecond);
-        Link link = session.getLink();
+        Link link = session.getLink(feed);
         if (link != null && !link.equals(pausedLink) && resumeSeconds > nowSeconds + MIN_PAUSE_SECONDS) {
             pausedLink = link;
             link.setReadEnabled(false);

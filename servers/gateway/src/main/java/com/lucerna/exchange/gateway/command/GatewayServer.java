@@ -46,6 +46,7 @@ final class GatewayServer implements AutoCloseable {
     private final int gatewayIndex;
     private final List<GatewayShard> shards = new ArrayList<>();
     private final List<InProcessNetwork> shardNetworks = new ArrayList<>();
+    private final List<InProcessNetwork> tradingNetworks = new ArrayList<>();
     private final List<GatewayExtension> extensions = new ArrayList<>();
 
     /** Closed in reverse order of creation. */
@@ -141,10 +142,18 @@ final class GatewayServer implements AutoCloseable {
     }
 
     private void startShards(Gateway gateway, int shardCount, TlsCredentials credentials) {
+        gateway.setShardCount(shardCount);
+        // In the order of their indexes, each trading shard exists before a feed shard passes it a connection.
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-            var loop = new AgentLoop("gateway-shard-" + shardIndex).requestCpu(CpuRequest.forServer());
+            boolean isFeedShard = gateway.getRoles().isFeedShard(shardIndex);
+            AgentLoop loop = isFeedShard
+                    ? new AgentLoop("gateway-feed-" + shardIndex)
+                    : new AgentLoop("gateway-shard-" + shardIndex).requestCpu(CpuRequest.forServer());
             resources.push(loop);
             shardNetworks.add(new InProcessNetwork(loop.createNetwork(credentials), loop::wake));
+            if (!isFeedShard) {
+                tradingNetworks.add(shardNetworks.getLast());
+            }
             GatewayShard shard = gateway.createShard(
                     shardIndex, shardNetworks.getLast(), SystemNanoClock.INSTANCE, new SecureRandom());
             shards.add(shard);
@@ -152,10 +161,12 @@ final class GatewayServer implements AutoCloseable {
         }
     }
 
-    /** The shards take turns. */
+    /** The trading shards take turns. */
     private Network createExtensionNetwork(Runnable wakeClient) {
-        Collections.rotate(shardNetworks, 1);
-        return shardNetworks.getFirst().createClientNetwork(wakeClient);
+        Collections.rotate(tradingNetworks, 1);
+        return new ExtensionNetwork(
+                tradingNetworks.getFirst().createClientNetwork(wakeClient),
+                shardNetworks.getLast().createClientNetwork(wakeClient));
     }
 
     private GatewayStatus getStatus() {

@@ -43,6 +43,7 @@ public final class GatewayServer extends Server {
                 directory,
                 createWatermarkStore(process),
                 new Metrics());
+        gateway.setShardCount(config.shardCount());
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             Network network = process.createNetwork(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, index));
             shards.add(gateway.createShard(

@@ -3,6 +3,7 @@ package com.lucerna.exchange.simulator.cluster;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The size and speed of a simulated exchange.
@@ -25,7 +26,10 @@ public record Shape(
         RandomGenerator random = source.getRandom();
         return new Shape(
                 random.nextInt(3) == 0 ? 5 : 3,
-                random.ints(2, 1, 3).boxed().toList(),
+                // In every third run, a further gateway has a feed shard.
+                IntStream.concat(random.ints(2, 1, 3), seed % 3 == 0 ? IntStream.of(3) : IntStream.empty())
+                        .boxed()
+                        .toList(),
                 source.drawLogUniform(300, 2_000),
                 source.drawLogUniform(30_000, 2_000_000),
                 source.drawLogUniform(100_000, 2_000_000),

@@ -1,0 +1,161 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+import static java.util.Objects.requireNonNull;
+
+import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.MessageValidator;
+import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Checks the frames of client connections, and passes each to the service that handles it. */
+final class ClientListener implements LinkListener {
+    /** The handlers of client frames. {@code releaseConnection} ends a connection without an explanation. */
+    record Services(
+            SessionService sessions,
+            RequestIntake intake,
+            OutcomeTracker outcomes,
+            ReadService reads,
+            SubscriptionService subscriptions,
+            Consumer<ClientConnection> releaseConnection) {}
+
+    /** The attachment of a link on its way to another shard: a copy of its authenticated {@code Login}. */
+    private record TransferredLogin(DirectBuffer frame) {}
+
+    private final int shardIndex;
+    private final ShardRoles roles;
+    private final ShardParts parts;
+    private final Services services;
+    private final LoginDecoder loginDecoder = new LoginDecoder();
+    private final RequestsDecoder requestsDecoder = new RequestsDecoder();
+    private final ReadDecoder readDecoder = new ReadDecoder();
+    private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
+    private final UnsubscribeDecoder unsubscribeDecoder = new UnsubscribeDecoder();
+
+    ClientListener(int shardIndex, ShardRoles roles, ShardParts parts, Services services) {
+        this.shardIndex = shardIndex;
+        this.roles = roles;
+        this.parts = parts;
+        this.services = services;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        Object attachment = link.getAttachment();
+        var client = new ClientConnection(link, parts.output(), parts.getTimeNs());
+        link.setAttachment(client);
+        parts.clients().add(client);
+        if (attachment instanceof TransferredLogin login) {
+            services.sessions().startSession(client, wrapDecoder(loginDecoder, login.frame(), 0));
+        } else {
+            services.sessions().sendHello(client);
+        }
+    }
+
+    private void onLogin(ClientConnection client, DirectBuffer buffer, int offset, int length) {
+        LoginDecoder login = wrapDecoder(loginDecoder, buffer, offset);
+        if (!services.sessions().authenticate(client, login)) {
+            return;
+        }
+        ShardRoles.Endpoint target = roles.selectShard(shardIndex, login);
+        if (target != null) {
+            byte[] frame = new byte[length];
+            buffer.getBytes(offset, frame);
+            client.link.setAttachment(new TransferredLogin(new UnsafeBuffer(frame)));
+            if (client.link.transferTo(target.network(), target.listener())) {
+                parts.clients().remove(client);
+                client.state = ClientConnection.State.CLOSED;
+                return;
+            }
+            client.link.setAttachment(client);
+        }
+        services.sessions().startSession(client, login);
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+        if (!(link.getAttachment() instanceof ClientConnection client)
+                || client.state == ClientConnection.State.CLOSED) {
+            return;
+        }
+        client.lastReceiveNs = parts.getTimeNs();
+        try {
+            dispatchFrame(client, buffer, offset, length);
+        } catch (ProtocolException exception) {
+            parts.clients().close(client, CloseReason.PROTOCOL_ERROR, requireNonNull(exception.getMessage()));
+        }
+    }
+
+    private void dispatchFrame(ClientConnection client, DirectBuffer buffer, int offset, int length) {
+        String defect = MessageValidator.findRequestDefect(MessageRole.CLIENT_FRAME, buffer, offset, length);
+        if (defect != null) {
+            if (client.state == ClientConnection.State.AWAITING_LOGIN
+                    && length >= Messages.HEADER_BYTES
+                    && Messages.getTemplateId(buffer, offset) == LoginDecoder.TEMPLATE_ID
+                    && !MessageVersions.isSupported(Messages.getVersion(buffer, offset))) {
+                services.sessions().rejectLogin(client, LoginStatus.UNSUPPORTED_VERSION, 0);
+                return;
+            }
+            throw new ProtocolException(defect);
+        }
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
+            return;
+        }
+        if (!client.isFrameExpected(templateId)) {
+            throw new ProtocolException("templateId=" + templateId + " is not valid in state=" + client.state);
+        }
+        switch (templateId) {
+            case RequestsDecoder.TEMPLATE_ID ->
+                services.intake().onRequests(client, wrapDecoder(requestsDecoder, buffer, offset));
+            case ReadDecoder.TEMPLATE_ID -> services.reads().onRead(client, wrapDecoder(readDecoder, buffer, offset));
+            case LoginDecoder.TEMPLATE_ID -> onLogin(client, buffer, offset, length);
+            case SubscribeDecoder.TEMPLATE_ID ->
+                services.subscriptions().onSubscribe(client, wrapDecoder(subscribeDecoder, buffer, offset));
+            case UnsubscribeDecoder.TEMPLATE_ID ->
+                SubscriptionService.onUnsubscribe(client, wrapDecoder(unsubscribeDecoder, buffer, offset));
+            case LogoutDecoder.TEMPLATE_ID -> {
+                if (client.isLoggedIn()) {
+                    client.state = ClientConnection.State.LOGGING_OUT;
+                    services.outcomes().finishLogoutIfAnswered(client);
+                } else {
+                    parts.clients().close(client, CloseReason.LOGGED_OUT, "");
+                }
+            }
+            default -> throw new IllegalStateException("templateId=" + templateId + " has no handler");
+        }
+    }
+
+    @Override
+    public void onOversizedFrame(Link link, long frameBytes) {
+        if (link.getAttachment() instanceof ClientConnection client) {
+            parts.clients()
+                    .close(
+                            client,
+                            CloseReason.PROTOCOL_ERROR,
+                            "frame length=" + frameBytes + " exceeds " + LinkKind.CLIENT.getMaxFrameBytesToServer());
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        if (link.getAttachment() instanceof ClientConnection client) {
+            services.releaseConnection().accept(client);
+        }
+    }
+}
