@@ -72,6 +72,7 @@ class Deployment:
         self.tls = self.create_tls_context()
         registry = config["registry"]
         self.registry = self._create_server("registry", ["registry"], [registry["port"]], registry["status_port"], [])
+        self.mirror_disk = Machine(work_directory / "control" / "mirror", [self.directory / "data" / "registry-mirror"])
         # The operators of each running generation. `upgrade start` continues with consecutive ports.
         self.clusters: dict[int, list[Server]] = {}
         self.generation = 1
@@ -137,9 +138,8 @@ class Deployment:
     def _create_server(
         self, name: str, arguments: list[str], ports: list[int], status_port: int, remote_ports: list[int]
     ) -> Server:
-        machine = Machine(
-            self._work_directory / "control" / name, [self.directory / kind / name for kind in ("data", "snapshots")]
-        )
+        kinds = ("data",) if name == "registry" else ("data", "snapshots")
+        machine = Machine(self._work_directory / "control" / name, [self.directory / kind / name for kind in kinds])
         options = [_JAVA_OPTIONS, "-Dlucerna.cpu.placement=false", os.environ.get("LUCERNA_SERVER_OPTIONS", "")]
         if redirects := self._relay.open_listeners(name, remote_ports):
             options.append("-Dlucerna.redirect.ports=" + ",".join(f"{old}={new}" for old, new in redirects.items()))

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from audit.cluster.deployment import EPOCH_S
 from audit.cluster.server import Server
@@ -197,6 +197,27 @@ class Scenarios:
         async with self.inject_registry_fault():
             await self.hold_fault()
             await self._context.wait_for_acknowledgment("with a faulty registry")
+
+    async def lose_registry_disks(self) -> None:
+        """P12: each copy of the registry's journal in turn is old, and then empty or corrupt."""
+        registry = self._deployment.registry
+        disks = self._generator.sample([registry.machine, self._deployment.mirror_disk], 2)
+        for disk in disks:
+            async with self.injector.pause_processes([registry]):
+                disk.save_disk()
+            await asyncio.sleep(EPOCH_S)
+            await self._restart_registry_after(disk.restore_disk)
+        await self._restart_registry_after(disks[0].wipe_disk)
+        await self._restart_registry_after(lambda: disks[1].corrupt_disk(self._generator))
+
+    async def _restart_registry_after(self, change_disk: Callable[[], None]) -> None:
+        confirmed = await self._context.registry.fetch_json("status")
+        async with self.injector.inject_fault(self.injector.kill_processes, [self._deployment.registry]):
+            change_disk()
+        async with self._context.require_completion("P12", "an answer of the registry"):
+            recovered = await self._context.registry.fetch_json("status")
+        if any(recovered[key] < confirmed[key] for key in ("paidTotal", "lastDepositNumber", "latestEpoch")):
+            self._history.report_violation("P12", f"the registry answered status={recovered} after {confirmed}")
 
     async def fail_every_tier(self) -> None:
         operators = await self._prepare_operators()

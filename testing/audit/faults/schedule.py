@@ -19,6 +19,7 @@ SCENARIO_WEIGHTS = {
     "lose_disk_of_quorum": 1,
     "fail_gateways": 1,
     "fail_registry": 1,
+    "lose_registry_disks": 1,
     "fail_every_tier": 2,
     "degrade_all_operators": 1,
     "upgrade_cluster": 2,

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,17 +21,33 @@ import javax.net.ssl.TrustManager;
 
 /** The TLS settings of the registry's clients. They accept only a registry's certificate from the exchange's authority. */
 public final class RegistryTls {
+    public static final String REGISTRY_SUBJECT = "CN=registry-0-0";
+    public static final String MIRROR_SUBJECT = "CN=registry-0-1";
+
     private static final char[] NO_PASSWORD = {};
 
     private RegistryTls() {}
 
     /** Returns the context of an anonymous client. All files are in PEM encoding. */
     public static SSLContext createClientContext(Path authorityFile) {
-        return createContext(authorityFile, new KeyManager[0]);
+        return createContext(AuthorityTrustManager.load(authorityFile), REGISTRY_SUBJECT, new KeyManager[0]);
     }
 
     /** Returns the context of a client that presents a certificate. */
     public static SSLContext createClientContext(Path authorityFile, Path certificateFile, Path keyFile) {
+        return createContext(
+                AuthorityTrustManager.load(authorityFile), REGISTRY_SUBJECT, loadKeyManagers(certificateFile, keyFile));
+    }
+
+    /** Returns the context in which {@code nodeName} connects to the server whose certificate has {@code serverSubject}. */
+    public static SSLContext createClientContext(Deployment deployment, String nodeName, String serverSubject) {
+        return createContext(
+                AuthorityTrustManager.load(deployment.getAuthorityCertificateFile()),
+                serverSubject,
+                loadKeyManagers(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)));
+    }
+
+    private static KeyManager[] loadKeyManagers(Path certificateFile, Path keyFile) {
         try {
             byte[] key =
                     Base64.getMimeDecoder().decode(Files.readString(keyFile).replaceAll("-----[A-Z ]+-----", ""));
@@ -42,15 +59,16 @@ public final class RegistryTls {
                     new Certificate[] {readCertificate(certificateFile)});
             var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keyManagers.init(store, NO_PASSWORD);
-            return createContext(authorityFile, keyManagers.getKeyManagers());
+            return keyManagers.getKeyManagers();
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new UserInputException("cannot load " + certificateFile + " with " + keyFile + ": " + e, e);
         }
     }
 
-    private static SSLContext createContext(Path authorityFile, KeyManager[] keyManagers) {
+    private static SSLContext createContext(
+            AuthorityTrustManager authority, String serverSubject, KeyManager[] keyManagers) {
         try {
-            var trustManager = new RegistryTrustManager(AuthorityTrustManager.load(authorityFile));
+            var trustManager = new RegistryTrustManager(authority, serverSubject);
             SSLContext context = SSLContext.getInstance("TLSv1.3");
             context.init(keyManagers, new TrustManager[] {trustManager}, null);
             return context;

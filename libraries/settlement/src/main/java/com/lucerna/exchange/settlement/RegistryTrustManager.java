@@ -5,18 +5,17 @@ import java.security.cert.X509Certificate;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * Requires the registry's role in a server's certificate, because the authority also certifies gateways and operators,
+ * Requires one subject in a server's certificate, because the authority also certifies gateways and operators,
  * which may share its host. The JDK adds the check of the host name to a trust manager of this type.
  */
-record RegistryTrustManager(X509TrustManager authority) implements X509TrustManager {
-    private static final String REGISTRY_SUBJECT = "CN=registry-0-0";
+record RegistryTrustManager(X509TrustManager authority, String expectedSubject) implements X509TrustManager {
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         authority.checkServerTrusted(chain, authType);
         String subject = chain[0].getSubjectX500Principal().getName();
-        if (!subject.equals(REGISTRY_SUBJECT)) {
-            throw new CertificateException("the server has subject=" + subject + ", expected=" + REGISTRY_SUBJECT);
+        if (!subject.equals(expectedSubject)) {
+            throw new CertificateException("the server has subject=" + subject + ", expected=" + expectedSubject);
         }
     }
 

@@ -11,6 +11,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -25,27 +26,27 @@ import java.util.Optional;
  * holds a transaction.
  */
 final class CheckpointTable {
-    private final Database database;
+    private final JournaledTables tables;
     private final Ledger ledger;
     private WithdrawalTree cachedTree = new WithdrawalTree(List.of());
 
-    CheckpointTable(Database database, Ledger ledger) {
-        this.database = database;
+    CheckpointTable(JournaledTables tables, Ledger ledger) {
+        this.tables = tables;
         this.ledger = ledger;
     }
 
     long getLatestEpoch() {
-        return database.queryLong("SELECT coalesce(max(epoch), ?) FROM checkpoints", RegistryStatus.NO_EPOCH);
+        return tables.queryLong("SELECT coalesce(max(epoch), ?) FROM checkpoints", RegistryStatus.NO_EPOCH);
     }
 
     Optional<CheckpointCertificate> findCheckpoint(long epoch) {
-        return database.findRow(
+        return tables.findRow(
                 CheckpointTable::mapCertificate, "SELECT certificate FROM checkpoints WHERE epoch = ?", epoch);
     }
 
     List<CheckpointCertificate> getCheckpoints(long afterEpoch, int limit) {
         checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
-        return database.queryRows(
+        return tables.queryRows(
                 CheckpointTable::mapCertificate,
                 "SELECT certificate FROM checkpoints WHERE epoch > ? ORDER BY epoch LIMIT ?",
                 afterEpoch,
@@ -72,7 +73,7 @@ final class CheckpointTable {
         }
         var writer = new CanonicalWriter();
         certificate.writeTo(writer);
-        database.executeUpdate("INSERT INTO checkpoints VALUES (?, ?)", checkpoint.epoch(), writer.toBytes());
+        tables.putRow("checkpoints", checkpoint.epoch(), writer.toBytes());
     }
 
     Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
@@ -129,21 +130,15 @@ final class CheckpointTable {
     private void replaceLeaves(WithdrawalTree tree) {
         var writer = new CanonicalWriter();
         tree.getLeaves().writeTo(writer);
-        String root = tree.getRoot().toString();
-        database.executeUpdate("DELETE FROM latest_leaves WHERE withdrawal_root != ?", root);
-        database.executeUpdate("INSERT OR IGNORE INTO latest_leaves VALUES (?, ?)", root, writer.toBytes());
+        tables.setAttachment(writer.toBytes());
         cachedTree = tree;
     }
 
     /** The cache is keyed by the root, so a transaction that rolled back cannot leave it wrong. */
     private WithdrawalTree loadTree(Digest root) {
         if (!cachedTree.getRoot().equals(root)) {
-            byte[] leaves = database.findRow(
-                            row -> row.getBytes(1),
-                            "SELECT leaves FROM latest_leaves WHERE withdrawal_root = ?",
-                            root.toString())
-                    .orElseThrow();
-            cachedTree = new WithdrawalTree(WithdrawalLeaves.readFrom(new CanonicalReader(leaves)));
+
+            cachedTree = new WithdrawalTree(WithdrawalLeaves.readFrom(new CanonicalReader(tables.getAttachment())));
         }
         return cachedTree;
     }

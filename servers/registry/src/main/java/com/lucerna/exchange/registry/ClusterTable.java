@@ -13,6 +13,7 @@ import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.Signable;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.RefusalCode;
@@ -25,23 +26,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The announcements, which decide whose checkpoints each epoch accepts. The caller holds a transaction. */
 final class ClusterTable {
-    private final Database database;
+    private final JournaledTables tables;
     private final RegistryGenesis genesis;
 
-    ClusterTable(Database database, RegistryGenesis genesis) {
-        this.database = database;
+    ClusterTable(JournaledTables tables, RegistryGenesis genesis) {
+        this.tables = tables;
         this.genesis = genesis;
     }
 
     void insertInitialCluster() {
-        insertRecord(
+        putRecord(
                 new Announcement(genesis.exchangeId(), 0, genesis.initialCluster(), 0, 0),
                 null,
                 ClusterRecord.State.CONFIRMED);
     }
 
     ClusterHistory getHistory() {
-        return new ClusterHistory(database.queryRows(
+        return new ClusterHistory(tables.queryRows(
                 ClusterTable::mapRecord, "SELECT announcement, signature, state FROM clusters ORDER BY ordinal"));
     }
 
@@ -81,7 +82,7 @@ final class ClusterTable {
                             + ", and generation=" + announcement.cluster().generation() + " must exceed "
                             + confirmedGeneration);
         }
-        insertRecord(announcement, signed.signature().toBytes(), ClusterRecord.State.PENDING);
+        putRecord(announcement, signed.signature(), ClusterRecord.State.PENDING);
     }
 
     void abortAnnouncement(AbortCertificate certificate) {
@@ -137,19 +138,22 @@ final class ClusterTable {
 
     private void setState(ClusterRecord record, ClusterRecord.State state) {
         if (record.state() != state) {
-            database.executeUpdate(
-                    "UPDATE clusters SET state = ? WHERE announcement_id = ?",
-                    state.name(),
-                    record.announcement().id());
+            putRecord(record.announcement(), record.signature(), state);
         }
     }
 
-    private void insertRecord(Announcement announcement, byte @Nullable [] signature, ClusterRecord.State state) {
-        database.executeUpdate(
-                "INSERT INTO clusters (announcement_id, announcement, signature, state) VALUES (?, ?, ?, ?)",
+    private void putRecord(Announcement announcement, @Nullable Ed25519Signature signature, ClusterRecord.State state) {
+        long ordinal = tables.findRow(
+                        row -> row.getLong(1),
+                        "SELECT ordinal FROM clusters WHERE announcement_id = ?",
+                        announcement.id())
+                .orElseGet(() -> tables.queryLong("SELECT max(ordinal) FROM clusters") + 1);
+        tables.putRow(
+                "clusters",
+                ordinal,
                 announcement.id(),
                 announcement.toBytes(),
-                signature,
+                signature == null ? null : signature.toBytes(),
                 state.name());
     }
 

@@ -6,6 +6,7 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -33,30 +34,38 @@ final class Ledger {
     /** The engine has no account above this id, so a deposit to one would be lost. */
     static final int MAX_ACCOUNT_ID = (1 << 22) - 1;
 
-    private final Database database;
+    private final JournaledTables tables;
     private final RegistryGenesis genesis;
 
-    Ledger(Database database, RegistryGenesis genesis) {
-        this.database = database;
+    Ledger(JournaledTables tables, RegistryGenesis genesis) {
+        this.tables = tables;
         this.genesis = genesis;
     }
 
+    boolean hasTotals() {
+        return tables.queryLong("SELECT count(*) FROM totals") > 0;
+    }
+
+    void putTotals(long mintedTotal, long paidTotal) {
+        tables.putRow("totals", genesis.exchangeId(), mintedTotal, paidTotal);
+    }
+
     long getLastDepositNumber() {
-        return database.queryLong("SELECT max(number) FROM deposits");
+        return tables.queryLong("SELECT max(number) FROM deposits");
     }
 
     /** Returns the sum of the deposits numbered up to {@code lastNumber}. */
     long getDepositedTotal(long lastNumber) {
-        return database.queryLong("SELECT deposited_total FROM deposits WHERE number = ?", lastNumber);
+        return tables.queryLong("SELECT deposited_total FROM deposits WHERE number = ?", lastNumber);
     }
 
     long getPaidTotal() {
-        return database.queryLong("SELECT paid_total FROM totals");
+        return tables.queryLong("SELECT paid_total FROM totals");
     }
 
     List<Deposit> getDeposits(long afterNumber, int limit) {
         checkRange("limit", limit, 1, Registry.MAX_PAGE_LENGTH);
-        return database.queryRows(
+        return tables.queryRows(
                 Ledger::mapDeposit,
                 "SELECT number, account_id, amount FROM deposits WHERE number > ? ORDER BY number LIMIT ?",
                 afterNumber,
@@ -65,7 +74,7 @@ final class Ledger {
 
     Wallet getWallet(int accountId) {
         checkRange("accountId", accountId, 0, MAX_ACCOUNT_ID);
-        return database.findRow(
+        return tables.findRow(
                         row -> new Wallet(accountId, row.getLong(1), row.getLong(2)),
                         "SELECT balance, paid_total FROM wallets WHERE account_id = ?",
                         accountId)
@@ -77,23 +86,19 @@ final class Ledger {
         byte[] message = request.encodeMessage(genesis.exchangeId());
         authorizeFunding(request.signature(), message);
         String requestDigest = Digest.computeSha256(message).toString();
-        Optional<String> earlierDigest = database.findRow(
+        Optional<String> earlierDigest = tables.findRow(
                 row -> row.getString(1),
                 "SELECT request_digest FROM fundings WHERE request_id = ?",
                 request.requestId());
         if (earlierDigest.isEmpty()) {
             applyGrants(request.grants());
-            database.executeUpdate(
-                    "INSERT INTO fundings VALUES (?, ?, ?)",
-                    request.requestId(),
-                    requestDigest,
-                    getLastDepositNumber());
+            tables.putRow("fundings", request.requestId(), requestDigest, getLastDepositNumber());
         } else if (!earlierDigest.get().equals(requestDigest)) {
             throw new RegistryRefusalException(
                     RefusalCode.REQUEST_ID_REUSED, "requestId=" + request.requestId() + " had different grants");
         }
-        return new FundingReceipt(database.queryLong(
-                "SELECT last_deposit_number FROM fundings WHERE request_id = ?", request.requestId()));
+        return new FundingReceipt(
+                tables.queryLong("SELECT last_deposit_number FROM fundings WHERE request_id = ?", request.requestId()));
     }
 
     Deposit depositFunds(DepositRequest request) {
@@ -104,7 +109,7 @@ final class Ledger {
                     RefusalCode.UNAUTHORIZED,
                     "the authenticator is not from the wallet key of accountId=" + request.accountId());
         }
-        Optional<Deposit> earlier = database.findRow(
+        Optional<Deposit> earlier = tables.findRow(
                 Ledger::mapDeposit,
                 "SELECT number, account_id, amount FROM deposits WHERE account_id = ? AND request_id = ?",
                 request.accountId(),
@@ -124,8 +129,7 @@ final class Ledger {
                     "amount=" + Decimals.toCashAmount(request.amount()) + " exceeds the wallet's balance="
                             + Decimals.toCashAmount(wallet.balance()));
         }
-        database.executeUpdate(
-                "UPDATE wallets SET balance = balance - ? WHERE account_id = ?", request.amount(), request.accountId());
+        adjustWallet(request.accountId(), -request.amount(), 0);
         long lastNumber = getLastDepositNumber();
         var deposit = new Deposit(lastNumber + 1, request.accountId(), request.amount());
         insertDeposit(deposit, getDepositedTotal(lastNumber), request.requestId());
@@ -142,8 +146,8 @@ final class Ledger {
                 throw new RegistryRefusalException(
                         RefusalCode.INSUFFICIENT_FUNDS, "amount=" + amount + " exceeds vaultBalance=" + vaultBalance);
             }
-            creditWallet(leaf.accountId(), amount, amount);
-            database.executeUpdate("UPDATE totals SET paid_total = paid_total + ?", amount);
+            adjustWallet(leaf.accountId(), amount, amount);
+            putTotals(getMintedTotal(), getPaidTotal() + amount);
         }
         return new ClaimReceipt(amount, getWallet(leaf.accountId()));
     }
@@ -160,7 +164,7 @@ final class Ledger {
     }
 
     private void applyGrants(List<Grant> grants) {
-        long mintedTotal = database.queryLong("SELECT minted_total FROM totals");
+        long mintedTotal = getMintedTotal();
         long lastNumber = getLastDepositNumber();
         long depositedTotal = getDepositedTotal(lastNumber);
         for (Grant grant : grants) {
@@ -169,34 +173,30 @@ final class Ledger {
             checkRange("depositAmount", grant.depositAmount(), 0, MAX_TOTAL);
             mintedTotal = addWithinLimit("mintedTotal", mintedTotal, grant.walletAmount() + grant.depositAmount());
             if (grant.walletAmount() > 0) {
-                creditWallet(grant.accountId(), grant.walletAmount(), 0);
+                adjustWallet(grant.accountId(), grant.walletAmount(), 0);
             }
             if (grant.depositAmount() > 0) {
                 depositedTotal = insertDeposit(
                         new Deposit(++lastNumber, grant.accountId(), grant.depositAmount()), depositedTotal, null);
             }
         }
-        database.executeUpdate("UPDATE totals SET minted_total = ?", mintedTotal);
+        putTotals(mintedTotal, getPaidTotal());
     }
 
     /** Returns the deposited total that includes {@code deposit}. */
     private long insertDeposit(Deposit deposit, long previousTotal, @Nullable Long requestId) {
         long depositedTotal = addWithinLimit("depositedTotal", previousTotal, deposit.amount());
-        database.executeUpdate(
-                "INSERT INTO deposits VALUES (?, ?, ?, ?, ?)",
-                deposit.number(),
-                deposit.accountId(),
-                deposit.amount(),
-                depositedTotal,
-                requestId);
+        tables.putRow("deposits", deposit.number(), deposit.accountId(), deposit.amount(), depositedTotal, requestId);
         return depositedTotal;
     }
 
-    private void creditWallet(int accountId, long amount, long paidAmount) {
-        database.executeUpdate("""
-                INSERT INTO wallets VALUES (?, ?, ?) ON CONFLICT DO UPDATE
-                SET balance = balance + excluded.balance, paid_total = paid_total + excluded.paid_total
-                """, accountId, amount, paidAmount);
+    private void adjustWallet(int accountId, long amount, long paidAmount) {
+        Wallet wallet = getWallet(accountId);
+        tables.putRow("wallets", accountId, wallet.balance() + amount, wallet.paidTotal() + paidAmount);
+    }
+
+    private long getMintedTotal() {
+        return tables.queryLong("SELECT minted_total FROM totals");
     }
 
     private static long addWithinLimit(String name, long total, long amount) {

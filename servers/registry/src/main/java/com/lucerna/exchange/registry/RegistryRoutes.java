@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 
 /** Maps HTTP requests to calls of a {@link Registry}. */
-final class RegistryRoutes {
+final class RegistryRoutes implements Routes {
     private static final int DEFAULT_PAGE_LENGTH = 1000;
     private static final Pattern PATH = Pattern.compile("/v1/([a-z]+)(?:/([^/]+))?");
     private static final Pattern PAGE_PARAMETER = Pattern.compile("(after|limit)=(.*)");
@@ -32,11 +32,10 @@ final class RegistryRoutes {
         this.registry = registry;
     }
 
-    /** Returns the value of the response's body. */
-    Object handleRequest(String method, URI uri, InputStream body) {
-        Matcher path = PATH.matcher(String.valueOf(uri.getRawPath()));
-        String route = path.matches() ? method + " " + path.group(1) + (path.group(2) == null ? "" : "/{id}") : "";
-        return switch (route) {
+    @Override
+    public Object handleRequest(String method, URI uri, InputStream body) {
+        Matcher path = matchPath(uri);
+        return switch (formatRoute(method, path)) {
             case "GET status" -> registry.getStatus();
             case "GET clusters" -> registry.getClusters();
             case "GET wallets/{id}" -> registry.getWallet(parseInt("accountId", path.group(2)));
@@ -74,12 +73,21 @@ final class RegistryRoutes {
         };
     }
 
+    static Matcher matchPath(URI uri) {
+        return PATH.matcher(String.valueOf(uri.getRawPath()));
+    }
+
+    /** Returns a string such as "GET wallets/{id}". The id is then group 2 of {@code path}. */
+    static String formatRoute(String method, Matcher path) {
+        return path.matches() ? method + " " + path.group(1) + (path.group(2) == null ? "" : "/{id}") : "";
+    }
+
     /** All operators post at the same moment, and the heap has space to decode the leaves of one. */
     private synchronized void postCheckpoint(InputStream body) {
         registry.postCheckpoint(parseJson(body, CheckpointSubmission.class));
     }
 
-    private static <T> T parseJson(InputStream json, Class<T> type) {
+    static <T> T parseJson(InputStream json, Class<T> type) {
         try {
             return Optional.ofNullable(RegistryJson.MAPPER.readValue(json, type))
                     .orElseThrow(() -> createInvalid("the body is null"));
@@ -109,7 +117,7 @@ final class RegistryRoutes {
         return (int) value;
     }
 
-    private static long parseLong(String name, String text) {
+    static long parseLong(String name, String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException _) {
@@ -117,7 +125,7 @@ final class RegistryRoutes {
         }
     }
 
-    private static RegistryRefusalException createNotFound(String message) {
+    static RegistryRefusalException createNotFound(String message) {
         return new RegistryRefusalException(RefusalCode.NOT_FOUND, message);
     }
 

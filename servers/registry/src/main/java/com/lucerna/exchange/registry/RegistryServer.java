@@ -1,7 +1,9 @@
 package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.transport.EventLoops;
 import com.lucerna.exchange.transport.ServerChannels;
@@ -29,7 +31,15 @@ public final class RegistryServer implements AutoCloseable {
     private final InetSocketAddress boundAddress;
 
     public RegistryServer(Registry registry, InetSocketAddress address, SslContext tls) {
-        var routes = new RegistryRoutes(registry);
+        this(new RegistryRoutes(registry), address, tls, new UploadBudget());
+    }
+
+    /** Serves the mirror's copy of the journal instead. */
+    public RegistryServer(Journal journal, InetSocketAddress address, SslContext tls) {
+        this(new MirrorRoutes(journal), address, tls, new UploadBudget());
+    }
+
+    RegistryServer(Routes routes, InetSocketAddress address, SslContext tls, UploadBudget uploads) {
         var connections = new SourceQuota<Channel>(MAX_CONNECTIONS);
         try {
             boundAddress = (InetSocketAddress) ServerChannels.bindServer(
@@ -43,7 +53,7 @@ public final class RegistryServer implements AutoCloseable {
                                             new HttpServerCodec(),
                                             new HttpServerKeepAliveHandler(),
                                             new HttpServerExpectContinueHandler(),
-                                            new RequestHandler(routes, scheduler, connections, source)))
+                                            new RequestHandler(routes, scheduler, connections, uploads, source)))
                     .localAddress();
         } catch (UserInputException e) {
             close();
@@ -51,11 +61,18 @@ public final class RegistryServer implements AutoCloseable {
         }
     }
 
-    public static SslContext createTlsContext(Path certificateFile, Path keyFile, Path authorityFile) {
+    public static SslContext createTlsContext(Deployment deployment, String nodeName) {
+        return createTlsContext(
+                deployment.getCertificateFile(nodeName),
+                deployment.getTlsKeyFile(nodeName),
+                AuthorityTrustManager.load(deployment.getAuthorityCertificateFile()));
+    }
+
+    static SslContext createTlsContext(Path certificateFile, Path keyFile, AuthorityTrustManager trustManager) {
         try {
             return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                     .sslProvider(SslProvider.OPENSSL)
-                    .trustManager(AuthorityTrustManager.load(authorityFile))
+                    .trustManager(trustManager)
                     .clientAuth(ClientAuth.OPTIONAL)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {

@@ -3,9 +3,8 @@ package com.lucerna.exchange.registry;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.SourceQuota;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -51,23 +50,29 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     /** The time to read a response and to send the next request. It exceeds the 30 s of the JDK client's idle pool. */
     private static final long CLIENT_TIMEOUT_S = 60;
 
-    private final RegistryRoutes routes;
+    private final Routes routes;
     private final RequestScheduler scheduler;
     private final SourceQuota<Channel> connections;
+    private final UploadBudget uploads;
     private Object source;
     private int maxBodyBytes = MAX_ANONYMOUS_BODY_BYTES;
     private @Nullable HttpRequest request;
 
-    /** Null once the body is too large. The rest is read and discarded, so that the client gets the refusal. */
-    private @Nullable ByteBuf body;
+    private @Nullable RequestBody body;
 
     private @Nullable CompletableFuture<FullHttpResponse> answer;
     private @Nullable Future<?> timeout;
 
-    RequestHandler(RegistryRoutes routes, RequestScheduler scheduler, SourceQuota<Channel> connections, Object source) {
+    RequestHandler(
+            Routes routes,
+            RequestScheduler scheduler,
+            SourceQuota<Channel> connections,
+            UploadBudget uploads,
+            Object source) {
         this.routes = routes;
         this.scheduler = scheduler;
         this.connections = connections;
+        this.uploads = uploads;
         this.source = source;
     }
 
@@ -81,7 +86,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
                         .engine()
                         .getSession()
                         .getPeerPrincipal();
-                maxBodyBytes = MAX_BODY_BYTES;
+                maxBodyBytes = routes.isAuthorized(source) ? MAX_BODY_BYTES : MAX_ANONYMOUS_BODY_BYTES;
                 connections.moveItem(source, context.channel());
             } catch (SSLPeerUnverifiedException _) {
                 // An anonymous client stays under its address.
@@ -99,20 +104,24 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (message instanceof HttpRequest head) {
             request = head;
-            // It is on the heap, so it needs no release.
-            body = Unpooled.buffer(0, maxBodyBytes);
+            discardBody();
+            body = new RequestBody(uploads, source, maxBodyBytes);
         }
         if (message instanceof HttpContent part && body != null) {
-            body = part.content().readableBytes() > body.maxWritableBytes() ? null : body.writeBytes(part.content());
+            body.appendContent(part.content());
         }
-        if (message instanceof LastHttpContent && request != null) {
-            startAnswer(context, request, body == null ? null : new ByteBufInputStream(body));
-            body = null;
+        if (message instanceof LastHttpContent && request != null && body != null) {
+            startAnswer(context, request, body);
         }
     }
 
-    private void startAnswer(ChannelHandlerContext context, HttpRequest head, @Nullable InputStream content) {
+    private void discardBody() {
+        if (body != null) {
+            body.discardContent();
+        }
+    }
 
+    private void startAnswer(ChannelHandlerContext context, HttpRequest head, RequestBody content) {
         cancelTimeout();
         answer = scheduler.scheduleRequest(source, () -> answerRequest(head, content));
         answer.whenCompleteAsync(
@@ -128,25 +137,32 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
                 context.executor());
     }
 
-    private FullHttpResponse answerRequest(HttpRequest head, @Nullable InputStream content) {
+    private FullHttpResponse answerRequest(HttpRequest head, RequestBody content) {
         try {
-            if (content == null) {
-                throw new RegistryRefusalException(
-                        RefusalCode.REQUEST_TOO_LARGE,
-                        "the body exceeds maxBytes=" + maxBodyBytes
-                                + (maxBodyBytes < MAX_BODY_BYTES ? "; a larger one needs a client certificate" : ""));
-            }
             return createResponse(
-                    HttpResponseStatus.OK.code(),
-                    routes.handleRequest(head.method().name(), parseUri(head.uri()), content));
+                    HttpResponseStatus.OK.code(), content.consumeContent(input -> routeRequest(head, input)));
+        } catch (RegistryUnavailableException e) {
+            LOGGER.debug("request failed: uri={}", head.uri(), e);
+            return createUnavailableResponse();
         } catch (RegistryRefusalException e) {
             return createResponse(e.getCode().getHttpStatus(), e.toRefusal());
         } catch (RuntimeException e) {
             LOGGER.error("request failed: uri={}", head.uri(), e);
-            return createResponse(
-                    HttpResponseStatus.SERVICE_UNAVAILABLE.code(),
-                    Map.of("message", "the outcome is unknown; repeat the request"));
+            return createUnavailableResponse();
         }
+    }
+
+    private Object routeRequest(HttpRequest head, InputStream input) {
+        if (!routes.isAuthorized(source)) {
+            throw new RegistryRefusalException(RefusalCode.UNAUTHORIZED, "source=" + source + " may not use this port");
+        }
+        return routes.handleRequest(head.method().name(), parseUri(head.uri()), input);
+    }
+
+    private static FullHttpResponse createUnavailableResponse() {
+        return createResponse(
+                HttpResponseStatus.SERVICE_UNAVAILABLE.code(),
+                Map.of("message", "the outcome is unknown; repeat the request"));
     }
 
     private static URI parseUri(String text) {
@@ -184,6 +200,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         if (answer != null) {
             answer.cancel(false);
         }
+        discardBody();
         cancelTimeout();
     }
 

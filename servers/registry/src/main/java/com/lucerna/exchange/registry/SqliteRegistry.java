@@ -6,6 +6,9 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
@@ -15,55 +18,66 @@ import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
-import java.nio.file.Path;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** The registry itself. Each call is one SQLite transaction; it starts no thread and reads no clock. */
+/** The registry itself. Each call is one transaction; it starts no thread and reads no clock. */
 public final class SqliteRegistry implements Registry, AutoCloseable {
     public static final String DATABASE_FILE_NAME = "registry.db";
 
-    private final Database database;
+    private final JournaledTables tables;
     private final RegistryGenesis genesis;
     private final Ledger ledger;
     private final ClusterTable clusters;
     private final CheckpointTable checkpoints;
 
-    SqliteRegistry(Database database, RegistryGenesis genesis) {
-        this.database = database;
+    private volatile boolean hasCaughtUp;
+
+    /** Creates a registry that answers nothing until {@link #catchUp} has succeeded. */
+    public SqliteRegistry(MirroredJournal journal, RegistryGenesis genesis) {
         this.genesis = genesis;
-        ledger = new Ledger(database, genesis);
-        clusters = new ClusterTable(database, genesis);
-        checkpoints = new CheckpointTable(database, ledger);
-        try {
-            database.runInTransaction(this::initializeDatabase);
-        } catch (RuntimeException e) {
-            database.close();
-            throw e;
-        }
+        tables = new JournaledTables(journal, genesis.exchangeId(), readSchema());
+        ledger = new Ledger(tables, genesis);
+        clusters = new ClusterTable(tables, genesis);
+        checkpoints = new CheckpointTable(tables, ledger);
     }
 
-    /** Opens {@code databaseFile}, and creates it if it does not exist. */
-    public static SqliteRegistry openFile(Path databaseFile, RegistryGenesis genesis) {
-        return new SqliteRegistry(new Database(databaseFile.toAbsolutePath().toString()), genesis);
-    }
-
-    /** Creates a registry that loses its contents when it is closed, for simulations. */
+    /** Creates a registry that loses its contents when it is closed, for tests. */
     public static SqliteRegistry createInMemory(RegistryGenesis genesis) {
-        return new SqliteRegistry(new Database(":memory:"), genesis);
+        var registry = new SqliteRegistry(
+                new MirroredJournal(new MemoryJournal(genesis.exchangeId()), new MemoryJournal(genesis.exchangeId())),
+                genesis);
+        registry.catchUp();
+        return registry;
     }
 
-    /** Writes a consistent copy of a database, which may be in use, to the new file {@code targetFile}. */
-    public static void copyDatabase(Path databaseFile, Path targetFile) {
-        try (var source = new Database(databaseFile.toAbsolutePath().toString())) {
-            source.executeUpdate("VACUUM INTO ?", targetFile.toAbsolutePath().toString());
+    /** Repairs and applies the journal. If both of its copies are empty at the first call, the exchange is new. */
+    public synchronized void catchUp() {
+        tables.catchUp();
+        if (!hasCaughtUp) {
+            if (!tables.computeInTransaction(this::initializeTables)) {
+                throw new UserInputException("the journal holds only part of a migrated database; migrate that again");
+            }
+            hasCaughtUp = true;
         }
+    }
+
+    /** Returns whether the registry has caught up, and both copies of its journal accept entries. */
+    public boolean isHealthy() {
+        return hasCaughtUp && tables.isWritable();
     }
 
     @Override
     public RegistryStatus getStatus() {
-        return database.computeInTransaction(() -> {
+        return computeInTransaction(() -> {
             long lastDepositNumber = ledger.getLastDepositNumber();
             long depositedTotal = ledger.getDepositedTotal(lastDepositNumber);
             long paidTotal = ledger.getPaidTotal();
@@ -80,29 +94,29 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public List<Deposit> getDeposits(long afterNumber, int limit) {
-        return database.computeInTransaction(() -> ledger.getDeposits(afterNumber, limit));
+        return computeInTransaction(() -> ledger.getDeposits(afterNumber, limit));
     }
 
     @Override
     public Wallet getWallet(int accountId) {
-        return database.computeInTransaction(() -> ledger.getWallet(accountId));
+        return computeInTransaction(() -> ledger.getWallet(accountId));
     }
 
     @Override
     public FundingReceipt fundAccounts(FundingRequest request) {
-        return database.computeInTransaction(() -> ledger.fundAccounts(request));
+        return computeInTransaction(() -> ledger.fundAccounts(request));
     }
 
     @Override
     public Deposit depositFunds(DepositRequest request) {
-        return database.computeInTransaction(() -> ledger.depositFunds(request));
+        return computeInTransaction(() -> ledger.depositFunds(request));
     }
 
     @Override
     public void postCheckpoint(CheckpointSubmission submission) {
         // Hashing millions of leaves takes seconds, in which other requests may run.
         var tree = new WithdrawalTree(submission.leaves());
-        database.runInTransaction(() -> {
+        runInTransaction(() -> {
             clusters.confirmSigners(submission.certificate());
             checkpoints.addCheckpoint(submission.certificate(), tree);
         });
@@ -110,37 +124,37 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public Optional<CheckpointCertificate> findCheckpoint(long epoch) {
-        return database.computeInTransaction(() -> checkpoints.findCheckpoint(epoch));
+        return computeInTransaction(() -> checkpoints.findCheckpoint(epoch));
     }
 
     @Override
     public List<CheckpointCertificate> getCheckpoints(long afterEpoch, int limit) {
-        return database.computeInTransaction(() -> checkpoints.getCheckpoints(afterEpoch, limit));
+        return computeInTransaction(() -> checkpoints.getCheckpoints(afterEpoch, limit));
     }
 
     @Override
     public ClusterHistory getClusters() {
-        return database.computeInTransaction(clusters::getHistory);
+        return computeInTransaction(clusters::getHistory);
     }
 
     @Override
     public void postAnnouncement(SignedAnnouncement announcement) {
-        database.runInTransaction(() -> clusters.addAnnouncement(announcement, checkpoints.getLatestEpoch()));
+        runInTransaction(() -> clusters.addAnnouncement(announcement, checkpoints.getLatestEpoch()));
     }
 
     @Override
     public void postAbort(AbortCertificate certificate) {
-        database.runInTransaction(() -> clusters.abortAnnouncement(certificate));
+        runInTransaction(() -> clusters.abortAnnouncement(certificate));
     }
 
     @Override
     public Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
-        return database.computeInTransaction(() -> checkpoints.findWithdrawalProof(accountId));
+        return computeInTransaction(() -> checkpoints.findWithdrawalProof(accountId));
     }
 
     @Override
     public ClaimReceipt claimWithdrawal(WithdrawalProof proof) {
-        return database.computeInTransaction(() -> {
+        return computeInTransaction(() -> {
             checkpoints.checkProof(proof);
             return ledger.payWithdrawal(proof.leaf());
         });
@@ -148,19 +162,37 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public void close() {
-        database.close();
+        tables.close();
     }
 
-    private void initializeDatabase() {
-        if (database.createSchema()) {
-            database.executeUpdate("INSERT INTO totals VALUES (?, 0, 0)", genesis.exchangeId());
+    /** Returns whether the tables are complete. */
+    private boolean initializeTables() {
+        if (tables.isEmpty()) {
+            ledger.putTotals(0, 0);
             clusters.insertInitialCluster();
         }
-        String storedId = database.findRow(row -> row.getString(1), "SELECT exchange_id FROM totals")
-                .orElseThrow();
-        if (!storedId.equals(genesis.exchangeId())) {
-            throw new UserInputException(
-                    "the registry database belongs to exchangeId=" + storedId + ", expected=" + genesis.exchangeId());
+        return ledger.hasTotals();
+    }
+
+    private <T> T computeInTransaction(Supplier<T> body) {
+        if (!hasCaughtUp) {
+            throw new RegistryUnavailableException("the registry has not caught up with its mirror yet");
+        }
+        return tables.computeInTransaction(body);
+    }
+
+    private void runInTransaction(Runnable body) {
+        computeInTransaction(() -> {
+            body.run();
+            return true;
+        });
+    }
+
+    private static String readSchema() {
+        try (InputStream schema = Objects.requireNonNull(SqliteRegistry.class.getResourceAsStream("tables.sql"))) {
+            return new String(schema.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

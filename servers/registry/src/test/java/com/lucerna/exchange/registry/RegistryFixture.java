@@ -18,12 +18,14 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -120,5 +122,21 @@ final class RegistryFixture {
                 .isInstanceOfSatisfying(
                         RegistryRefusalException.class,
                         refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+    }
+
+    /** Opens the registry whose copies are in the subdirectories local and mirror of {@code directory}. */
+    static StoredRegistry openRegistry(Path directory, RegistryGenesis genesis) {
+        var stored = new StoredRegistry(
+                directory.resolve("local/registry.db"),
+                new FileJournal(directory.resolve("mirror/registry.db"), genesis.exchangeId()),
+                directory.resolve("marker"),
+                genesis);
+        try {
+            stored.catchUp();
+            return stored;
+        } catch (RuntimeException e) {
+            stored.close();
+            throw e;
+        }
     }
 }

@@ -12,11 +12,14 @@ import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
+import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.CertificateAuthority;
@@ -34,11 +37,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.agrona.CloseHelper;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +87,12 @@ class RegistryServerTest {
 
     @Test
     void registersACheckpointInWhichEveryAccountHasWithdrawn() {
+        HttpRegistry client = createOperatorClient(startServer(Role.REGISTRY, "127.0.0.1"));
+        registerLargestCheckpoint(client);
+        checkLastAccountIsPaid(client);
+    }
+
+    private static void registerLargestCheckpoint(Registry client) {
         int leafCount = Ledger.MAX_ACCOUNT_ID + 1;
         var tree = new WithdrawalTree(WithdrawalLeaves.collectLeaves(
                 leafCount,
@@ -89,13 +101,14 @@ class RegistryServerTest {
                         .iterator()));
         var checkpoint = new Checkpoint(
                 RegistryFixture.EXCHANGE_ID, 1, 1, 1, 1, Digest.ZERO, Digest.ZERO, tree.getRoot(), 1, leafCount);
-        HttpRegistry client = createOperatorClient(startServer(Role.REGISTRY, "127.0.0.1"));
         client.fundAccounts(FundingRequest.createFaucetRequest(1, List.of(new Grant(1, 0, leafCount))));
 
         client.postCheckpoint(new CheckpointSubmission(
                 new CheckpointCertificate(checkpoint, RegistryFixture.signStatement(checkpoint, 1, 0, 1)),
                 tree.getLeaves()));
+    }
 
+    private static void checkLastAccountIsPaid(Registry client) {
         WithdrawalProof proof =
                 client.findWithdrawalProof(Ledger.MAX_ACCOUNT_ID).orElseThrow();
         assertThat(client.claimWithdrawal(proof).paidAmount()).isEqualTo(1);
@@ -171,6 +184,64 @@ class RegistryServerTest {
     }
 
     @Test
+    void boundsLargeUploadsInTotalAndReleasesTheirBytes() throws Exception {
+        int sentBytes = 1_000_000;
+        var uploads = new UploadBudget(Long.MAX_VALUE, sentBytes);
+        RegistryServer server = startServer(new RegistryRoutes(registry), Role.REGISTRY, "127.0.0.1", uploads);
+        HttpRegistry client = createOperatorClient(server);
+        try (Socket socket = createContext(Role.GATEWAY)
+                .getSocketFactory()
+                .createSocket(
+                        server.getAddress().getAddress(), server.getAddress().getPort())) {
+            socket.getOutputStream()
+                    .write(("POST /v1/checkpoints HTTP/1.1\r\nHost: h\r\nContent-Length: 2000000\r\n\r\n"
+                                    + " ".repeat(sentBytes))
+                            .getBytes(StandardCharsets.US_ASCII));
+            waitForBytes(uploads, sentBytes - RequestHandler.MAX_ANONYMOUS_BODY_BYTES);
+            assertThatThrownBy(() -> client.fundAccounts(LARGE_REQUEST)).hasMessageContaining("status=503");
+            assertThat(client.getStatus().lastDepositNumber()).isZero();
+        }
+        waitForBytes(uploads, 0);
+        assertThat(client.fundAccounts(LARGE_REQUEST).lastDepositNumber()).isEqualTo(5_000);
+        assertThat(uploads.getTotalBytes()).isZero();
+    }
+
+    @Test
+    void mirrorServesOnlyTheRegistryAndRestoresTheLargestEntries() {
+        var mirrorFile = new FileJournal(directory.resolve("mirror.db"), GENESIS.exchangeId());
+        resources.add(mirrorFile);
+        URI uri = getUri(startServer(new MirrorRoutes(mirrorFile), Role.REGISTRY, "127.0.0.1", new UploadBudget()));
+        for (SSLContext context : List.of(createOperatorContext(), RegistryTls.createClientContext(authorityFile))) {
+            try (var journal = new HttpJournal(uri, context)) {
+                assertThatThrownBy(journal::getHead).hasMessageContaining("UNAUTHORIZED");
+            }
+        }
+        IoUtil.delete(directory.resolve(Role.REGISTRY.name()).toFile(), false);
+        SSLContext context = createContext(Role.REGISTRY);
+        Function<String, StoredRegistry> opener = name -> new StoredRegistry(
+                directory.resolve(name), new HttpJournal(uri, context), directory.resolve("marker"), GENESIS);
+        try (StoredRegistry stored = opener.apply("first.db")) {
+            stored.catchUp();
+            registerLargestCheckpoint(stored.getRegistry());
+            stored.getRegistry()
+                    .fundAccounts(FundingRequest.createFaucetRequest(
+                            2, Collections.nCopies(FundingRequest.MAX_GRANT_COUNT, new Grant(1, 1, 1))));
+        }
+        try (StoredRegistry stored = opener.apply("replacement.db")) {
+            stored.catchUp();
+            checkLastAccountIsPaid(stored.getRegistry());
+            assertThat(stored.getRegistry().getWallet(1).balance()).isEqualTo(FundingRequest.MAX_GRANT_COUNT);
+        }
+    }
+
+    private static void waitForBytes(UploadBudget uploads, long expectedBytes) throws InterruptedException {
+        for (int pollCount = 0; pollCount < 3_000 && uploads.getTotalBytes() != expectedBytes; pollCount++) {
+            Thread.sleep(10);
+        }
+        assertThat(uploads.getTotalBytes()).isEqualTo(expectedBytes);
+    }
+
+    @Test
     void runsOneRequestOfEachSourceAtATime() {
         try (var scheduler = new RequestScheduler()) {
             var release = new CompletableFuture<Integer>();
@@ -202,11 +273,17 @@ class RegistryServerTest {
     }
 
     private RegistryServer startServer(Role role, String host) {
+        return startServer(new RegistryRoutes(registry), role, host, new UploadBudget());
+    }
+
+    private RegistryServer startServer(Routes routes, Role role, String host, UploadBudget uploads) {
         Path keyFile = issueCertificate(role, host);
         var server = new RegistryServer(
-                registry,
+                routes,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                RegistryServer.createTlsContext(keyFile.resolveSibling("certificate.pem"), keyFile, authorityFile));
+                RegistryServer.createTlsContext(
+                        keyFile.resolveSibling("certificate.pem"), keyFile, AuthorityTrustManager.load(authorityFile)),
+                uploads);
         resources.add(server);
         return server;
     }
@@ -216,7 +293,11 @@ class RegistryServerTest {
     }
 
     private SSLContext createOperatorContext() {
-        Path keyFile = issueCertificate(Role.OPERATOR, "127.0.0.1");
+        return createContext(Role.OPERATOR);
+    }
+
+    private SSLContext createContext(Role role) {
+        Path keyFile = issueCertificate(role, "127.0.0.1");
         return RegistryTls.createClientContext(authorityFile, keyFile.resolveSibling("certificate.pem"), keyFile);
     }
 

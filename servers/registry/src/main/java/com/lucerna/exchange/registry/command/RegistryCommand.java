@@ -3,35 +3,43 @@ package com.lucerna.exchange.registry.command;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.ExchangeConfig;
-import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.RegistryServer;
 import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.registry.StoredRegistry;
+import com.lucerna.exchange.registry.journal.DatabaseFiles;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
-import io.netty.handler.ssl.SslContext;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Runs the registry until the process is stopped. Every answer is already synced, so it needs no shutdown step. */
 @Command(name = "registry", description = "Run the settlement registry in the foreground.")
 public final class RegistryCommand implements Subcommand, Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(RegistryCommand.class);
+
+    private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(250);
 
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
@@ -43,7 +51,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
     private @Nullable Path backupFile;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         Deployment deployment = deploymentOption.loadDeployment();
         Path databaseFile =
                 deployment.getDataDirectory(Deployment.REGISTRY_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME);
@@ -51,7 +59,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
             if (backupFile == null) {
                 serveRegistry(deployment, databaseFile);
             } else if (Files.exists(databaseFile) && !Files.exists(backupFile)) {
-                SqliteRegistry.copyDatabase(databaseFile, backupFile);
+                DatabaseFiles.copyDatabase(databaseFile, backupFile);
             } else {
                 throw new UserInputException(databaseFile + " must exist, and --backup-to=" + backupFile + " must not");
             }
@@ -61,64 +69,94 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
-    private static void serveRegistry(Deployment deployment, Path databaseFile)
-            throws IOException, InterruptedException {
+    private static void serveRegistry(Deployment deployment, Path databaseFile) throws InterruptedException {
         Logging.enableServerLogs();
         ExchangeConfig.RegistryConfig config = deployment.exchange().registry();
         var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
-        try (SqliteRegistry registry = openRegistry(deployment, databaseFile);
-                var server = new RegistryServer(registry, config.resolveAddress(), createServerContext(deployment));
+        Path markerFile = deployment.getKeyDirectory(Deployment.REGISTRY_NAME).resolve("database-created");
+        try (var stored = new StoredRegistry(
+                        databaseFile,
+                        MirrorLocation.openMirror(deployment),
+                        markerFile,
+                        RegistryGenesis.loadGenesis(deployment));
+                // The ports are bound first, so a second process exits before it opens a file.
+                var server = new RegistryServer(
+                        stored.getRegistry(),
+                        config.resolveAddress(),
+                        RegistryServer.createTlsContext(deployment, Deployment.REGISTRY_NAME));
                 var telemetry = new TelemetryServer(
                         statusAddress,
-                        createMetrics(registry),
-                        () -> true,
-                        () -> RegistryJson.MAPPER.writeValueAsString(registry.getStatus()))) {
+                        createMetrics(stored),
+                        stored.getRegistry()::isHealthy,
+                        () -> formatStatus(stored.getRegistry()))) {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
-            Thread.currentThread().join();
+            catchUpPeriodically(stored);
         }
     }
 
-    /** A new database after the first would reuse deposit numbers and pay withdrawals again, so it is refused. */
-    private static SqliteRegistry openRegistry(Deployment deployment, Path databaseFile) throws IOException {
-        Files.createDirectories(deployment.getDataDirectory(Deployment.REGISTRY_NAME));
-        Path markerFile = deployment.getKeyDirectory(Deployment.REGISTRY_NAME).resolve("database-created");
-        if (Files.exists(markerFile) && (!Files.exists(databaseFile) || Files.size(databaseFile) == 0)) {
-            throw new UserInputException(
-                    databaseFile + " is missing or empty, but this registry has run before; restore it from a backup");
+    private static void catchUpPeriodically(StoredRegistry stored) throws InterruptedException {
+        for (String lastFailure = ""; ; Thread.sleep(CATCH_UP_INTERVAL)) {
+            try {
+                stored.catchUp();
+                if (!lastFailure.isEmpty()) {
+                    LOGGER.info("both copies of the journal are up to date");
+                }
+                lastFailure = "";
+            } catch (RegistryUnavailableException e) {
+                if (!lastFailure.equals(e.toString())) {
+                    LOGGER.warn(
+                            "changes are refused until both copies of the journal are available: {}", e.getMessage());
+                }
+                lastFailure = e.toString();
+            }
         }
-        SqliteRegistry registry = SqliteRegistry.openFile(databaseFile, RegistryGenesis.loadGenesis(deployment));
-        if (!Files.exists(markerFile)) {
-            SecretFiles.createPrivateFile(
-                    markerFile, "While this file exists, the registry does not create a new database.\n");
-        }
-        return registry;
     }
 
-    private static SslContext createServerContext(Deployment deployment) {
-        return RegistryServer.createTlsContext(
-                deployment.getCertificateFile(Deployment.REGISTRY_NAME),
-                deployment.getTlsKeyFile(Deployment.REGISTRY_NAME),
-                deployment.getAuthorityCertificateFile());
+    private static Optional<RegistryStatus> findStatus(Registry registry) {
+        try {
+            return Optional.of(registry.getStatus());
+        } catch (RegistryUnavailableException _) {
+            return Optional.empty();
+        }
     }
 
-    private static Metrics createMetrics(Registry registry) {
+    private static String formatStatus(SqliteRegistry registry) {
+        boolean isHealthy = registry.isHealthy();
+        return findStatus(registry)
+                .map(RegistryJson.MAPPER::<ObjectNode>valueToTree)
+                .orElseGet(RegistryJson.MAPPER::createObjectNode)
+                .put("ready", isHealthy)
+                .toString();
+    }
+
+    private static Metrics createMetrics(StoredRegistry stored) {
+        record StatusGauge(String name, String help, ToLongFunction<RegistryStatus> value) {}
+        SqliteRegistry registry = stored.getRegistry();
         var metrics = new Metrics();
         metrics.registerGauge(
-                "registry_latest_epoch",
-                "The highest registered epoch",
-                () -> registry.getStatus().latestEpoch());
+                "registry_is_healthy",
+                "1 while both copies of the journal are up to date",
+                () -> registry.isHealthy() ? 1 : 0);
         metrics.registerGauge(
-                "registry_vault_balance_units",
-                "The vault's balance",
-                () -> registry.getStatus().vaultBalance());
-        metrics.registerGauge(
-                "registry_last_deposit_number",
-                "The last deposit's number",
-                () -> registry.getStatus().lastDepositNumber());
-        metrics.registerGauge(
-                "registry_paid_units",
-                "All withdrawals paid",
-                () -> registry.getStatus().paidTotal());
+                "registry_copied_entries",
+                "Journal entries that one copy lacked and received from the other",
+                stored::getCopiedEntryCount);
+        List.of(
+                        new StatusGauge(
+                                "registry_latest_epoch", "The highest registered epoch", RegistryStatus::latestEpoch),
+                        new StatusGauge(
+                                "registry_vault_balance_units", "The vault's balance", RegistryStatus::vaultBalance),
+                        new StatusGauge(
+                                "registry_last_deposit_number",
+                                "The last deposit's number",
+                                RegistryStatus::lastDepositNumber),
+                        new StatusGauge("registry_paid_units", "All withdrawals paid", RegistryStatus::paidTotal))
+                .forEach(gauge -> metrics.registerGauge(
+                        gauge.name(),
+                        gauge.help() + "; -1 until the registry has caught up",
+                        () -> findStatus(registry)
+                                .map(gauge.value()::applyAsLong)
+                                .orElse(-1L)));
         return metrics;
     }
 }

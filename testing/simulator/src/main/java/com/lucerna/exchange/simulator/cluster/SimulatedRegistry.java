@@ -1,5 +1,8 @@
 package com.lucerna.exchange.simulator.cluster;
 
+import com.lucerna.exchange.registry.journal.MirroredJournal;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.checker.Promise;
@@ -13,6 +16,7 @@ import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.simulator.check.Verdict;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -21,40 +25,55 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The production registry on an in-memory database, and the servers' unreliable access to it. */
+/** The production registry on an in-memory journal, and the servers' unreliable access to it. */
 public final class SimulatedRegistry implements AutoCloseable {
     private static final Set<RefusalCode> CONFLICT_CODES =
             EnumSet.of(RefusalCode.CONFLICTING_CHECKPOINT, RefusalCode.INCONSISTENT_CHECKPOINT);
 
-    private final SqliteRegistry registry;
+    private final RegistryGenesis genesis;
+private final List<MemoryJournal> journalCopies;
     private final Verdict verdict;
     private final RandomGenerator random;
-    private int outageCount;
+    private SqliteRegistry registry;
+private int outageCount;
     private int lossyPeriodCount;
 
     public SimulatedRegistry(
             ExchangeIdentity identity, ClusterConfig initialCluster, Verdict verdict, RandomGenerator random) {
         this.verdict = verdict;
         this.random = random;
-        registry = SqliteRegistry.createInMemory(new RegistryGenesis(
+        genesis = new RegistryGenesis(
                 identity.getConfig().exchangeId(),
                 identity.getAdministratorKey().getVerifyingKey(),
                 DeploymentIdentities.describeCluster(initialCluster),
                 new Digest(identity.getMasterSecret()),
-                true));
-    }
+                true);
+journalCopies = List.of(new MemoryJournal(genesis.exchangeId()), new MemoryJournal(genesis.exchangeId()));
+registry = startRegistry();
+}
+
+private SqliteRegistry startRegistry() {
+var started = new SqliteRegistry(new MirroredJournal(journalCopies.getFirst(), journalCopies.getLast()), genesis);
+started.catchUp();
+return started;
+}
 
     /** Returns access that never fails, for the checks and the administrator. */
     public Registry getReliableAccess() {
-        return registry;
-    }
+        return createProxy((_, method, arguments) -> {
+try {
+return method.invoke(registry, arguments);
+} catch (InvocationTargetException exception) {
+throw requireNonNull(exception.getCause());
+}
+});
+}
 
-    Registry createServerAccess() {
-        return (Registry) Proxy.newProxyInstance(
-                Registry.class.getClassLoader(),
-                new Class<?>[] {Registry.class},
-                (_, method, arguments) -> invokeCall(method, arguments));
-    }
+Registry createServerAccess() { return createProxy((_, method, arguments) -> invokeCall(method, arguments)); }
+
+private static Registry createProxy(InvocationHandler handler) {
+return (Registry) Proxy.newProxyInstance(Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, handler);
+}
 
     private @Nullable Object invokeCall(Method method, Object @Nullable [] arguments) throws Throwable {
         if (outageCount > 0) {
@@ -83,7 +102,21 @@ public final class SimulatedRegistry implements AutoCloseable {
         return () -> outageCount--;
     }
 
-    /** Loses half of the replies, after the calls have taken effect, until the returned action runs. */
+    /** Restarts the registry with an empty or an old disk under one copy of its journal, and starts an outage. */
+public Runnable restartWithLostEntries(boolean isWiped) {
+List<Object> confirmedState = List.of(registry.getStatus(), registry.getClusters());
+registry.close();
+MemoryJournal copy = journalCopies.get(random.nextInt(journalCopies.size()));
+copy.truncateEntries(isWiped ? 0 : random.nextLong(copy.getHead().entryCount()));
+registry = startRegistry();
+List<Object> recoveredState = List.of(registry.getStatus(), registry.getClusters());
+if (!recoveredState.equals(confirmedState)) {
+verdict.report(Promise.P12, "the registry answers with state=" + recoveredState + ", expected=" + confirmedState);
+}
+return startOutage();
+}
+
+/** Loses half of the replies, after the calls have taken effect, until the returned action runs. */
     public Runnable startLosingReplies() {
         lossyPeriodCount++;
         return () -> lossyPeriodCount--;

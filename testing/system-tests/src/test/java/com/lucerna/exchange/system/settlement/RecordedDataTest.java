@@ -1,5 +1,7 @@
 package com.lucerna.exchange.system.settlement;
 
+import com.lucerna.exchange.registry.StoredRegistry;
+import com.lucerna.exchange.settlement.Registry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
@@ -51,14 +53,9 @@ class RecordedDataTest {
     void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal() {
         String output =
                 CommandRun.runCommand(directory, "replay", backup, "--offline").expectSuccess();
-        Deployment deployment = Deployment.load(directory);
-        var genesis = new RegistryGenesis(
-                deployment.exchange().exchangeId(),
-                VerifyingKey.fromString(deployment.exchange().adminPublicKey()),
-                DeploymentIdentities.describeCluster(deployment.loadCluster(1)),
-                Digest.ZERO,
-                false);
-        try (var registry = SqliteRegistry.openFile(directory.resolve(SqliteRegistry.DATABASE_FILE_NAME), genesis)) {
+        
+        try (StoredRegistry stored = RegistryMigrationTest.openRegistry(directory)) {
+Registry registry = stored.getRegistry();
             Checkpoint latest = registry.findLatestCheckpoint().orElseThrow().checkpoint();
             assertThat(output).contains("status=loaded", "state_digest=" + latest.stateDigest() + " status=reproduced");
             assertThat(CommandRun.runCommand(directory, "replay", directory.resolve("genesis-backup"), "--offline")

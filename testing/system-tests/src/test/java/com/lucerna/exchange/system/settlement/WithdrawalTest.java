@@ -1,5 +1,6 @@
 package com.lucerna.exchange.system.settlement;
 
+import com.lucerna.exchange.config.MirrorConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,7 +107,14 @@ class WithdrawalTest {
         trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
         trading.cluster.killNode(Node.REGISTRY);
         Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(Deployment.REGISTRY_NAME);
-        Files.move(dataDirectory, directory.resolve("lost-registry"));
+        Files.move(dataDirectory, directory.resolve("first-lost-registry"));
+trading.exchange.waitUntilRecovered();
+trading.cluster.listOperators().forEach(trading.cluster::killNode);
+assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess()).contains("paid=0.000000");
+
+trading.cluster.killNode(Node.REGISTRY);
+Files.move(dataDirectory, directory.resolve("lost-registry"));
+Files.move(trading.exchange.getDeployment().getDataDirectory(MirrorConfig.NODE_NAME), directory.resolve("lost-mirror"));
         trading.cluster.startNode(Node.REGISTRY);
         assertThatThrownBy(() -> trading.cluster.waitUntilReady(List.of(Node.REGISTRY)))
                 .hasMessageContaining("restore it from a backup");

@@ -1,5 +1,5 @@
 CREATE TABLE totals (
-    exchange_id TEXT NOT NULL,
+    exchange_id TEXT PRIMARY KEY,
     minted_total INTEGER NOT NULL,
     paid_total INTEGER NOT NULL
 ) STRICT;
@@ -24,10 +24,6 @@ CREATE TABLE fundings (
 CREATE TABLE checkpoints (
     epoch INTEGER PRIMARY KEY,
     certificate BLOB NOT NULL
-) STRICT;
-CREATE TABLE latest_leaves (
-    withdrawal_root TEXT PRIMARY KEY,
-    leaves BLOB NOT NULL
 ) STRICT;
 CREATE TABLE clusters (
     ordinal INTEGER PRIMARY KEY,

@@ -1,11 +1,7 @@
-package com.lucerna.exchange.registry;
+package com.lucerna.exchange.registry.journal;
 
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,28 +11,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
 
-/** One SQLite connection. Transactions are serialized, and a commit is synced before it returns. */
-final class Database implements AutoCloseable {
-    static final int SCHEMA_VERSION = 1;
+/** One SQLite connection, whose transactions are serialized. */
+public final class Database implements AutoCloseable {
 
     private final Connection connection;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
 
     /** Converts the current row. */
-    interface RowMapper<T> {
+    public interface RowMapper<T> {
         T mapRow(ResultSet row) throws SQLException;
     }
 
-    Database(String location) {
-        var config = new org.sqlite.SQLiteConfig();
-        config.setJournalMode(org.sqlite.SQLiteConfig.JournalMode.WAL);
-        config.setSynchronous(org.sqlite.SQLiteConfig.SynchronousMode.FULL);
+    Database(String location, SQLiteConfig config) {
         config.setGetGeneratedKeys(false);
         try {
             connection = config.createConnection("jdbc:sqlite:" + location);
@@ -45,27 +37,12 @@ final class Database implements AutoCloseable {
         }
     }
 
-    Connection getConnection() {
-        return connection;
-    }
-
-    /** Creates the tables of an empty database and returns true, or checks the version of an existing one. */
-    boolean createSchema() {
-        long version = queryLong("PRAGMA user_version");
-        if (version == SCHEMA_VERSION) {
-            return false;
-        }
-        if (version != 0) {
-            throw new UserInputException(
-                    "the registry database has schemaVersion=" + version + "; this release reads " + SCHEMA_VERSION);
-        }
-        try (InputStream schema = Objects.requireNonNull(Database.class.getResourceAsStream("schema-1.sql"))) {
-            executeScript(new String(schema.readAllBytes(), StandardCharsets.UTF_8));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        executeScript("PRAGMA user_version = " + SCHEMA_VERSION);
-        return true;
+    /** Opens or creates {@code file}. A commit is synced, and is in that one file: there is no write-ahead log. */
+    static Database openFile(Path file) {
+        var config = new SQLiteConfig();
+        config.setJournalMode(SQLiteConfig.JournalMode.PERSIST);
+        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+        return new Database(file.toAbsolutePath().toString(), config);
     }
 
     /** Runs {@code body} in one transaction, which any exception rolls back. */
@@ -131,7 +108,7 @@ final class Database implements AutoCloseable {
         }
     }
 
-    private void executeScript(String sql) {
+    void executeScript(String sql) {
         try (Statement statement = connection.createStatement()) {
             statement.executeUpdate(sql);
         } catch (SQLException e) {

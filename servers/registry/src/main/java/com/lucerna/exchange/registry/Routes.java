@@ -1,0 +1,15 @@
+package com.lucerna.exchange.registry;
+
+import java.io.InputStream;
+import java.net.URI;
+
+/** The requests that a {@link RegistryServer} answers. */
+interface Routes {
+    /** Returns the value of the response's body. */
+    Object handleRequest(String method, URI uri, InputStream body);
+
+    /** Returns whether {@code source}, which is a certificate's subject or an address, may send requests. */
+    default boolean isAuthorized(Object source) {
+        return true;
+    }
+}

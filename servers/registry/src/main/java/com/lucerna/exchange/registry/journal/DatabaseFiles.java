@@ -1,0 +1,102 @@
+package com.lucerna.exchange.registry.journal;
+
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+
+/** Operations on a SQLite file together with the files that SQLite keeps beside it. */
+public final class DatabaseFiles {
+    private static final Set<SQLiteErrorCode> DAMAGE_CODES =
+            EnumSet.of(SQLiteErrorCode.SQLITE_CORRUPT, SQLiteErrorCode.SQLITE_NOTADB, SQLiteErrorCode.SQLITE_ERROR);
+
+    private DatabaseFiles() {}
+
+    /** Writes a consistent copy of {@code file}, which may be in use, to the new file {@code targetFile}. */
+    public static void copyDatabase(Path file, Path targetFile) {
+        try (Database source = openInStoredMode(file)) {
+            source.executeUpdate("VACUUM INTO ?", targetFile.toAbsolutePath().toString());
+        }
+        syncPath(targetFile);
+        syncPath(targetFile.toAbsolutePath().resolveSibling("."));
+    }
+
+    /** Opens {@code file} without changing its journal mode. */
+    static Database openInStoredMode(Path file) {
+        return new Database(file.toAbsolutePath().toString(), new SQLiteConfig());
+    }
+
+    static void checkIntegrity(Database database) {
+        String result = database.findRow(row -> row.getString(1), "PRAGMA integrity_check(1)")
+                .orElseThrow();
+        if (!result.equals("ok")) {
+            throw new DamagedJournalException(result);
+        }
+    }
+
+    /** Returns whether {@code failure} is caused by a file's content, rather than by an I/O error or a full disk. */
+    static boolean isDamage(RuntimeException failure) {
+        return failure instanceof DamagedJournalException
+                || failure instanceof IllegalArgumentException
+                || (failure.getCause() instanceof SQLiteException cause
+                        && DAMAGE_CODES.contains(SQLiteErrorCode.getErrorCode(cause.getErrorCode())));
+    }
+
+    static void createParentDirectory(Path file) {
+        Path directory = Objects.requireNonNull(file.getParent());
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw new RegistryUnavailableException("cannot create " + directory, e);
+        }
+        syncPath(directory.resolveSibling("."));
+    }
+
+    static Path addSuffix(Path file, String suffix) {
+        return file.resolveSibling(file.getFileName() + suffix);
+    }
+
+    /** Renames {@code file} within its directory, and then its logs, which SQLite discards beside an empty database. */
+    static void renameDatabase(Path file, Path targetFile) {
+        for (String suffix : List.of("", "-journal", "-wal", "-shm")) {
+            try {
+                Files.move(addSuffix(file, suffix), addSuffix(targetFile, suffix), StandardCopyOption.ATOMIC_MOVE);
+            } catch (NoSuchFileException _) {
+                // Each journal mode uses only some of these files.
+            } catch (IOException e) {
+                throw new RegistryUnavailableException("cannot rename " + file, e);
+            }
+        }
+        syncPath(targetFile.toAbsolutePath().resolveSibling("."));
+    }
+
+    /** Renames {@code file} to the first unused {@code FILE.LABEL-N}, and returns that path. */
+    static Path archiveDatabase(Path file, String label) {
+        Path targetFile = IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> addSuffix(file, "." + label + "-" + number))
+                .filter(Files::notExists)
+                .findFirst()
+                .orElseThrow();
+        renameDatabase(file, targetFile);
+        return targetFile;
+    }
+
+    private static void syncPath(Path path) {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw new RegistryUnavailableException("cannot sync " + path, e);
+        }
+    }
+}

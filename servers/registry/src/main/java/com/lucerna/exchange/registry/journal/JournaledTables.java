@@ -1,0 +1,152 @@
+package com.lucerna.exchange.registry.journal;
+
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteConfig;
+
+/**
+ * SQL tables in a temporary database, which are rebuilt from a {@link MirroredJournal} at each start. A transaction's
+ * rows become visible only once both copies hold them. Thread-safe; queries and writes need a transaction.
+ */
+public final class JournaledTables implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JournaledTables.class);
+
+    /** Beyond this, SQLite moves pages to a temporary file. */
+    private static final int CACHE_KIB = 512 << 10;
+
+    private final MirroredJournal journal;
+    private final Database database;
+    private final List<TableRow> pendingRows = new ArrayList<>();
+    private byte[] pendingAttachment = JournalEntry.NO_ATTACHMENT;
+    private byte[] attachment = JournalEntry.NO_ATTACHMENT;
+    private volatile JournalHead appliedHead;
+    private volatile boolean isWritable;
+
+    /** Creates the empty tables of the SQL script {@code schema}. {@link #catchUp} fills them. */
+    public JournaledTables(MirroredJournal journal, String exchangeId, String schema) {
+        this.journal = journal;
+        appliedHead = JournalHead.createEmpty(exchangeId);
+        var config = new SQLiteConfig();
+        config.setCacheSize(-CACHE_KIB);
+        database = new Database("", config);
+        database.executeScript(schema);
+    }
+
+    /** Returns false from a failure of either copy until the next successful {@link #catchUp}. */
+    public boolean isWritable() {
+        return isWritable;
+    }
+
+    public boolean isEmpty() {
+        return appliedHead.entryCount() == 0;
+    }
+
+    /** Makes both copies and the tables equal. While they are equal or a copy is unreachable, it delays no query. */
+    public void catchUp() {
+        try {
+            if (!journal.hasHead(appliedHead) || !isWritable) {
+                applyMissingEntries();
+            }
+        } catch (RuntimeException e) {
+            isWritable = false;
+            throw e;
+        }
+    }
+
+    /** Runs {@code body} in one transaction, which any exception rolls back in the tables. */
+    public synchronized <T> T computeInTransaction(Supplier<T> body) {
+        record Outcome<T>(T result, Optional<JournalEntry> entry) {}
+        try {
+            Outcome<T> outcome = database.computeInTransaction(() -> new Outcome<>(body.get(), appendPendingRows()));
+            outcome.entry().ifPresent(this::markApplied);
+            return outcome.result();
+        } finally {
+            pendingRows.clear();
+            pendingAttachment = JournalEntry.NO_ATTACHMENT;
+        }
+    }
+
+    /** Inserts a row, or replaces the one with its primary key. */
+    public void putRow(String tableName, @Nullable Object... values) {
+        var row = new TableRow(tableName, Arrays.asList(values));
+        row.applyTo(database);
+        pendingRows.add(row);
+    }
+
+    /** Replaces the one large value whose history the journal does not keep. The transaction must also put a row. */
+    public void setAttachment(byte[] value) {
+        pendingAttachment = value;
+    }
+
+    /** Returns the last committed attachment. */
+    public byte[] getAttachment() {
+        return attachment;
+    }
+
+    public <T> List<T> queryRows(Database.RowMapper<T> mapper, String sql, Object... parameters) {
+        return database.queryRows(mapper, sql, parameters);
+    }
+
+    public <T> Optional<T> findRow(Database.RowMapper<T> mapper, String sql, Object... parameters) {
+        return database.findRow(mapper, sql, parameters);
+    }
+
+    /** Returns the first column of the first row, or 0 if there is no row. */
+    public long queryLong(String sql, Object... parameters) {
+        return database.queryLong(sql, parameters);
+    }
+
+    @Override
+    public synchronized void close() {
+        CloseHelper.closeAll(database, journal);
+    }
+
+    private Optional<JournalEntry> appendPendingRows() {
+        if (pendingRows.isEmpty()) {
+            return Optional.empty();
+        }
+        if (!isWritable) {
+            throw new RegistryUnavailableException("a copy of the journal is unavailable");
+        }
+        JournalEntry entry = JournalEntry.createEntry(appliedHead, pendingRows, pendingAttachment);
+        try {
+            journal.appendEntry(entry);
+        } catch (RuntimeException e) {
+            LOGGER.error("cannot append to the journal: {}", e.getMessage());
+            isWritable = false;
+            throw e;
+        }
+        return Optional.of(entry);
+    }
+
+    private synchronized void applyMissingEntries() {
+        JournalHead head = journal.synchronizeCopies();
+        while (!appliedHead.equals(head)) {
+            List<JournalEntry> page = journal.readEntries(appliedHead.entryCount());
+            if (page.isEmpty() || !page.getFirst().previousHead().equals(appliedHead)) {
+                throw new UserInputException("both copies of the journal lack confirmed entries: they end at " + head
+                        + ", expected=" + appliedHead);
+            }
+            database.runInTransaction(
+                    () -> page.forEach(entry -> entry.decodeRows().forEach(row -> row.applyTo(database))));
+            page.forEach(this::markApplied);
+        }
+        isWritable = true;
+    }
+
+    private void markApplied(JournalEntry entry) {
+        appliedHead = entry.computeHead();
+        if (entry.attachment().length > 0) {
+            attachment = entry.attachment();
+        }
+    }
+}

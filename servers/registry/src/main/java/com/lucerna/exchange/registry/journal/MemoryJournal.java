@@ -1,0 +1,42 @@
+package com.lucerna.exchange.registry.journal;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A journal that is not durable, for simulations. */
+public final class MemoryJournal implements Journal {
+    private final List<JournalEntry> entries = new ArrayList<>();
+    private JournalHead head;
+
+    public MemoryJournal(String exchangeId) {
+        head = JournalHead.createEmpty(exchangeId);
+    }
+
+    @Override
+    public synchronized JournalHead getHead() {
+        return head;
+    }
+
+    @Override
+    public synchronized List<JournalEntry> readEntries(long skippedCount) {
+        return entries.stream().skip(skippedCount).toList();
+    }
+
+    @Override
+    public synchronized void appendEntries(List<JournalEntry> newEntries) {
+        JournalHead newHead = head;
+        for (JournalEntry entry : newEntries) {
+            entry.checkFollows(newHead);
+            newHead = entry.computeHead();
+        }
+        entries.addAll(newEntries);
+        head = newHead;
+    }
+
+    /** Keeps only the first {@code entryCount} entries, as an old disk does. */
+    public synchronized void truncateEntries(long entryCount) {
+        while (entries.size() > entryCount) {
+            head = entries.removeLast().previousHead();
+        }
+    }
+}

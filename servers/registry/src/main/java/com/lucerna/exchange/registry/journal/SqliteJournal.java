@@ -1,0 +1,137 @@
+package com.lucerna.exchange.registry.journal;
+
+import com.lucerna.exchange.checkpoint.Digest;
+import java.util.List;
+import java.util.Objects;
+
+/** A journal in the tables of an open SQLite database. */
+final class SqliteJournal implements Journal {
+    static final int SCHEMA_VERSION = 2;
+
+    /** A page exceeds this only if it has one entry. */
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private static final int MAX_PAGE_LENGTH = 10_000;
+
+    private static final String SCHEMA = """
+        CREATE TABLE header (exchange_id TEXT NOT NULL) STRICT;
+        CREATE TABLE entries (
+            number INTEGER PRIMARY KEY, hash BLOB NOT NULL, attachment_digest BLOB NOT NULL, content BLOB NOT NULL
+        ) STRICT;
+        CREATE TABLE attachments (number INTEGER PRIMARY KEY, attachment BLOB NOT NULL) STRICT;
+        """;
+
+    private final Database database;
+    private final String exchangeId;
+
+    SqliteJournal(Database database) {
+        this.database = database;
+        exchangeId = database.findRow(row -> row.getString(1), "SELECT exchange_id FROM header")
+                .orElseThrow(() -> new DamagedJournalException("the header is missing"));
+    }
+
+    static void createSchema(Database database, String exchangeId) {
+        database.runInTransaction(() -> {
+            database.executeScript(SCHEMA + "PRAGMA user_version = " + SCHEMA_VERSION);
+            database.executeUpdate("INSERT INTO header VALUES (?)", exchangeId);
+        });
+    }
+
+    String getExchangeId() {
+        return exchangeId;
+    }
+
+    @Override
+    public synchronized JournalHead getHead() {
+        return getHeadAt(database.queryLong("SELECT max(number) FROM entries"));
+    }
+
+    @Override
+    public synchronized List<JournalEntry> readEntries(long skippedCount) {
+        return database.queryRows(
+                row -> new JournalEntry(
+                        getHeadAt(row.getLong(1) - 1),
+                        row.getBytes(2),
+                        new Digest(row.getBytes(3)),
+                        Objects.requireNonNullElse(row.getBytes(4), JournalEntry.NO_ATTACHMENT)),
+                """
+                SELECT number, content, attachment_digest, attachment FROM entries LEFT JOIN attachments USING (number)
+                WHERE number > ? ORDER BY number LIMIT ?
+                """,
+                skippedCount,
+                computePageLength(skippedCount));
+    }
+
+    @Override
+    public synchronized void appendEntries(List<JournalEntry> entries) {
+        database.runInTransaction(() -> entries.forEach(this::insertEntry));
+    }
+
+    /** Recomputes the hash chain and the attachment's digest, and throws if one differs from the stored value. */
+    void verifyEntries() {
+        JournalHead head = JournalHead.createEmpty(exchangeId);
+        boolean isAttachmentIntact = true;
+        for (List<JournalEntry> page = readEntries(0); !page.isEmpty(); page = readEntries(head.entryCount())) {
+            for (JournalEntry entry : page) {
+                if (!entry.previousHead().equals(head)) {
+                    throw new DamagedJournalException("the hash chain is invalid at entry=" + head.entryCount());
+                }
+                head = entry.computeHead();
+                if (!entry.attachmentDigest().equals(Digest.ZERO)) {
+                    isAttachmentIntact =
+                            entry.attachmentDigest().equals(JournalEntry.digestAttachment(entry.attachment()));
+                }
+            }
+        }
+        if (!head.equals(getHead()) || !isAttachmentIntact) {
+            throw new DamagedJournalException("the last entry or the attachment differs from its hash");
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+    }
+
+    private JournalHead getHeadAt(long entryCount) {
+        if (entryCount == 0) {
+            return JournalHead.createEmpty(exchangeId);
+        }
+        return database.findRow(
+                        row -> new JournalHead(entryCount, new Digest(row.getBytes(1))),
+                        "SELECT hash FROM entries WHERE number = ?",
+                        entryCount)
+                .orElseThrow(() -> new DamagedJournalException("entry=" + entryCount + " is missing"));
+    }
+
+    private int computePageLength(long skippedCount) {
+        List<Long> entrySizes = database.queryRows(row -> row.getLong(1), """
+                SELECT length(content) + coalesce(length(attachment), 0) FROM entries LEFT JOIN attachments USING (number)
+                WHERE number > ? ORDER BY number LIMIT ?
+                """, skippedCount, MAX_PAGE_LENGTH);
+        int entryCount = 0;
+        long pageBytes = 0;
+        for (long entryBytes : entrySizes) {
+            pageBytes += entryBytes;
+            if (pageBytes <= MAX_PAGE_BYTES) {
+                entryCount++;
+            }
+        }
+        return Math.max(1, entryCount);
+    }
+
+    private void insertEntry(JournalEntry entry) {
+        entry.checkFollows(getHead());
+        JournalHead head = entry.computeHead();
+        database.executeUpdate(
+                "INSERT INTO entries VALUES (?, ?, ?, ?)",
+                head.entryCount(),
+                head.hash().toBytes(),
+                entry.attachmentDigest().toBytes(),
+                entry.rows());
+        if (entry.attachment().length > 0) {
+            database.executeUpdate("DELETE FROM attachments");
+            database.executeUpdate("INSERT INTO attachments VALUES (?, ?)", head.entryCount(), entry.attachment());
+        }
+    }
+}

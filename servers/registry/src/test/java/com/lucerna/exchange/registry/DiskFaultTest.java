@@ -1,0 +1,210 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RegistryFixture.ACCOUNT_ID;
+import static com.lucerna.exchange.registry.RegistryFixture.DEPOSITED_TOTAL;
+import static com.lucerna.exchange.registry.RegistryFixture.EXCHANGE_ID;
+import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
+import static com.lucerna.exchange.registry.RegistryFixture.createGenesis;
+import static com.lucerna.exchange.registry.RegistryFixture.fundVault;
+import static com.lucerna.exchange.registry.RegistryFixture.openRegistry;
+import static com.lucerna.exchange.registry.RegistryFixture.registerWithdrawal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
+import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.settlement.Wallet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the registry has confirmed survives any fault of one copy of its journal. */
+class DiskFaultTest {
+    @TempDir
+    Path directory;
+
+    private long requestId = 1;
+    private long withdrawnTotal;
+
+    @BeforeEach
+    void createRegistry() {
+        try (var stored = openRegistry(directory, GENESIS)) {
+            fundVault(stored.getRegistry());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"local", "mirror"})
+    void catchesUpAnOldMissingOrEmptyCopy(String copyName) throws IOException {
+        Path file = getFile(copyName);
+        byte[] oldContent = Files.readAllBytes(file);
+        restartAndTransfer();
+        Files.write(file, oldContent);
+        restartAndTransfer();
+        Files.delete(file);
+        restartAndTransfer();
+        Files.write(file, new byte[0]);
+        restartAndTransfer();
+    }
+
+    @Test
+    void repairsRandomDamageInEitherCopy() throws IOException {
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 60; round++) {
+            Path file = getFile(random.nextBoolean() ? "local" : "mirror");
+            byte[] content = Files.readAllBytes(file);
+            int[] usedOffsets = IntStream.range(0, content.length)
+                    .filter(index -> content[index] != 0)
+                    .toArray();
+            int offset = usedOffsets[random.nextInt(usedOffsets.length)];
+            content[offset] ^= (byte) random.nextInt(1, 256);
+            Files.write(file, random.nextInt(4) == 0 ? Arrays.copyOf(content, offset) : content);
+            restartAndTransfer();
+        }
+        assertThat(directory.resolve("local/registry.db.damaged-1")).exists();
+    }
+
+    @Test
+    void ignoresTheWriteAheadLogOfAnotherDatabase() throws Exception {
+        restartAndTransfer();
+        Path otherFile = directory.resolve("other.db");
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + otherFile + "?journal_mode=WAL");
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("CREATE TABLE totals (exchange_id TEXT); PRAGMA user_version = 1");
+            Files.copy(directory.resolve("other.db-wal"), directory.resolve("local/registry.db-wal"));
+        }
+        restartAndTransfer();
+        assertThat(directory.resolve("local/registry.db.damaged-1-wal")).exists();
+    }
+
+    @Test
+    void refusesTwoEmptyCopiesAndStartsFromAPlainCopyOfTheFile() throws IOException {
+        byte[] backup;
+        try (var stored = openRegistry(directory, GENESIS)) {
+            checkTransfers(stored.getRegistry());
+            backup = Files.readAllBytes(getFile("local"));
+        }
+        Files.write(getFile("local"), new byte[0]);
+        Files.delete(getFile("mirror"));
+        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("restore it from a backup");
+        Files.write(getFile("local"), backup);
+        restartAndTransfer();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"local", "mirror"})
+    void refusesACopyOfAnotherExchangeOrVersion(String copyName) throws Exception {
+        openRegistry(directory.resolve("other"), createGenesis("other", true)).close();
+        Files.copy(getFile("other/local"), getFile(copyName), StandardCopyOption.REPLACE_EXISTING);
+        assertThatThrownBy(this::restartAndTransfer)
+                .hasMessage(getFile(copyName) + " belongs to exchangeId=other, expected=test");
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + getFile(copyName));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("PRAGMA user_version = 3");
+        }
+        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("schemaVersion=3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 5})
+    void refusesCopiesWithDifferentHistories(int otherFundingCount) throws IOException {
+        try (var other = openRegistry(directory.resolve("other"), GENESIS)) {
+            for (int count = 0; count < otherFundingCount; count++) {
+                other.getRegistry().fundAccounts(createFunding(100 + count));
+            }
+        }
+        restartAndTransfer();
+        Files.copy(getFile("other/local"), getFile("mirror"), StandardCopyOption.REPLACE_EXISTING);
+        assertThatThrownBy(this::restartAndTransfer).hasMessageContaining("different histories");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"local", "mirror"})
+    void restoresACopyThatIsDeletedWhileRunning(String copyName) throws IOException {
+        try (var stored = openRegistry(directory, GENESIS)) {
+            checkTransfers(stored.getRegistry());
+            Files.delete(getFile(copyName));
+            stored.catchUp();
+        }
+        Files.delete(getFile(copyName.equals("local") ? "mirror" : "local"));
+        restartAndTransfer();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exposesNoChangeThatOnlyOneCopyHolds(boolean isAppended) {
+        var isFailing = new AtomicBoolean();
+        var mirror = new InterceptedJournal(new MemoryJournal(EXCHANGE_ID), append -> {
+            if (isAppended || !isFailing.get()) {
+                append.run();
+            }
+            if (isFailing.get()) {
+                throw new RegistryUnavailableException("the mirror did not reply");
+            }
+        });
+        try (var registry = new SqliteRegistry(new MirroredJournal(new MemoryJournal(EXCHANGE_ID), mirror), GENESIS)) {
+            assertThatThrownBy(registry::getStatus).isInstanceOf(RegistryUnavailableException.class);
+            registry.catchUp();
+            isFailing.set(true);
+            assertThatThrownBy(() -> fundVault(registry)).isInstanceOf(RegistryUnavailableException.class);
+            assertThat(registry.isHealthy()).isFalse();
+            assertThat(registry.getDeposits(0, 10)).isEmpty();
+
+            isFailing.set(false);
+            registry.catchUp();
+            fundVault(registry);
+            assertThat(registry.isHealthy()).isTrue();
+            assertThat(registry.getDeposits(0, 10)).containsExactly(new Deposit(1, ACCOUNT_ID, DEPOSITED_TOTAL));
+        }
+    }
+
+    private Path getFile(String copyName) {
+        return directory.resolve(copyName).resolve("registry.db");
+    }
+
+    private void restartAndTransfer() {
+        try (var stored = openRegistry(directory, GENESIS)) {
+            checkTransfers(stored.getRegistry());
+        }
+    }
+
+    /** Checks that nothing is paid again, then makes a deposit, which must get a new number, and a payment. */
+    private void checkTransfers(Registry registry) {
+        if (withdrawnTotal > 0) {
+            assertThat(registry.claimWithdrawal(
+                                    registry.findWithdrawalProof(ACCOUNT_ID).orElseThrow())
+                            .paidAmount())
+                    .isZero();
+        }
+        assertThat(registry.fundAccounts(createFunding(++requestId)).lastDepositNumber())
+                .isEqualTo(requestId);
+        withdrawnTotal += 100;
+        assertThat(registry.claimWithdrawal(registerWithdrawal(registry, 1, requestId, withdrawnTotal)))
+                .isEqualTo(new ClaimReceipt(100, new Wallet(ACCOUNT_ID, withdrawnTotal, withdrawnTotal)));
+        assertThat(registry.getStatus().vaultBalance()).isEqualTo(DEPOSITED_TOTAL + requestId - 1 - withdrawnTotal);
+    }
+
+    private static FundingRequest createFunding(long id) {
+        return FundingRequest.createFaucetRequest(id, List.of(new Grant(1, 0, 1)));
+    }
+}
