@@ -46,6 +46,14 @@ groups:
         annotations:
           summary: "No checkpoint was registered for two epochs, or the registry is down."
           runbook: docs/runbooks.md#registry-down
+      - alert: LucernaRegistryCopyUnavailable
+        expr: >-
+          lucerna_registry_is_healthy == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A copy of the registry's journal is unavailable, so deposits, claims and checkpoints wait."
+          runbook: docs/runbooks.md#registry-down
       - alert: LucernaCatchUpSlow
         expr: >-
           max(rate(lucerna_executed_requests_total[1m]) and lucerna_import_lag_ms > 1000)

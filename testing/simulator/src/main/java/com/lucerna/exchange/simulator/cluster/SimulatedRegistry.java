@@ -1,8 +1,5 @@
 package com.lucerna.exchange.simulator.cluster;
 
-import com.lucerna.exchange.registry.journal.MirroredJournal;
-import com.lucerna.exchange.registry.journal.MemoryJournal;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.lucerna.exchange.checker.Promise;
@@ -10,6 +7,8 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
@@ -21,6 +20,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +31,11 @@ public final class SimulatedRegistry implements AutoCloseable {
             EnumSet.of(RefusalCode.CONFLICTING_CHECKPOINT, RefusalCode.INCONSISTENT_CHECKPOINT);
 
     private final RegistryGenesis genesis;
-private final List<MemoryJournal> journalCopies;
+    private final List<MemoryJournal> journalCopies;
     private final Verdict verdict;
     private final RandomGenerator random;
     private SqliteRegistry registry;
-private int outageCount;
+    private int outageCount;
     private int lossyPeriodCount;
 
     public SimulatedRegistry(
@@ -48,32 +48,36 @@ private int outageCount;
                 DeploymentIdentities.describeCluster(initialCluster),
                 new Digest(identity.getMasterSecret()),
                 true);
-journalCopies = List.of(new MemoryJournal(genesis.exchangeId()), new MemoryJournal(genesis.exchangeId()));
-registry = startRegistry();
-}
+        journalCopies = List.of(new MemoryJournal(genesis.exchangeId()), new MemoryJournal(genesis.exchangeId()));
+        registry = startRegistry();
+    }
 
-private SqliteRegistry startRegistry() {
-var started = new SqliteRegistry(new MirroredJournal(journalCopies.getFirst(), journalCopies.getLast()), genesis);
-started.catchUp();
-return started;
-}
+    private SqliteRegistry startRegistry() {
+        var started =
+                new SqliteRegistry(new MirroredJournal(journalCopies.getFirst(), journalCopies.getLast()), genesis);
+        started.catchUp();
+        return started;
+    }
 
     /** Returns access that never fails, for the checks and the administrator. */
     public Registry getReliableAccess() {
         return createProxy((_, method, arguments) -> {
-try {
-return method.invoke(registry, arguments);
-} catch (InvocationTargetException exception) {
-throw requireNonNull(exception.getCause());
-}
-});
-}
+            try {
+                return method.invoke(registry, arguments);
+            } catch (InvocationTargetException exception) {
+                throw requireNonNull(exception.getCause());
+            }
+        });
+    }
 
-Registry createServerAccess() { return createProxy((_, method, arguments) -> invokeCall(method, arguments)); }
+    Registry createServerAccess() {
+        return createProxy((_, method, arguments) -> invokeCall(method, arguments));
+    }
 
-private static Registry createProxy(InvocationHandler handler) {
-return (Registry) Proxy.newProxyInstance(Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, handler);
-}
+    private static Registry createProxy(InvocationHandler handler) {
+        return (Registry)
+                Proxy.newProxyInstance(Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, handler);
+    }
 
     private @Nullable Object invokeCall(Method method, Object @Nullable [] arguments) throws Throwable {
         if (outageCount > 0) {
@@ -103,20 +107,21 @@ return (Registry) Proxy.newProxyInstance(Registry.class.getClassLoader(), new Cl
     }
 
     /** Restarts the registry with an empty or an old disk under one copy of its journal, and starts an outage. */
-public Runnable restartWithLostEntries(boolean isWiped) {
-List<Object> confirmedState = List.of(registry.getStatus(), registry.getClusters());
-registry.close();
-MemoryJournal copy = journalCopies.get(random.nextInt(journalCopies.size()));
-copy.truncateEntries(isWiped ? 0 : random.nextLong(copy.getHead().entryCount()));
-registry = startRegistry();
-List<Object> recoveredState = List.of(registry.getStatus(), registry.getClusters());
-if (!recoveredState.equals(confirmedState)) {
-verdict.report(Promise.P12, "the registry answers with state=" + recoveredState + ", expected=" + confirmedState);
-}
-return startOutage();
-}
+    public Runnable restartWithLostEntries(boolean isWiped) {
+        List<Object> confirmedState = List.of(registry.getStatus(), registry.getClusters());
+        registry.close();
+        MemoryJournal copy = journalCopies.get(random.nextInt(journalCopies.size()));
+        copy.truncateEntries(isWiped ? 0 : random.nextLong(copy.getHead().entryCount()));
+        registry = startRegistry();
+        List<Object> recoveredState = List.of(registry.getStatus(), registry.getClusters());
+        if (!recoveredState.equals(confirmedState)) {
+            verdict.report(
+                    Promise.P12, "the registry answers with state=" + recoveredState + ", expected=" + confirmedState);
+        }
+        return startOutage();
+    }
 
-/** Loses half of the replies, after the calls have taken effect, until the returned action runs. */
+    /** Loses half of the replies, after the calls have taken effect, until the returned action runs. */
     public Runnable startLosingReplies() {
         lossyPeriodCount++;
         return () -> lossyPeriodCount--;

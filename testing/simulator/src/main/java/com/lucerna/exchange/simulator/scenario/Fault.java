@@ -46,8 +46,8 @@ public enum Fault {
     /** One trader sends many batches at once, up to more than its rate limit. */
     REQUEST_BURST(Target.OTHER),
     REGISTRY_OUTAGE(Target.OTHER),
-REGISTRY_WIPE_DISK(Target.OTHER),
-REGISTRY_ROLL_BACK_DISK(Target.OTHER),
+    REGISTRY_WIPE_DISK(Target.OTHER),
+    REGISTRY_ROLL_BACK_DISK(Target.OTHER),
     REGISTRY_LOST_REPLIES(Target.OTHER);
 
     /** What a fault hits. */

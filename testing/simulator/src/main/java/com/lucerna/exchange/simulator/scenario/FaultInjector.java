@@ -137,8 +137,9 @@ public final class FaultInjector {
                 yield () -> {};
             }
             case REGISTRY_OUTAGE -> simulation.environment.registry().startOutage();
-            case REGISTRY_WIPE_DISK, REGISTRY_ROLL_BACK_DISK -> simulation.environment.registry().restartWithLostEntries(fault == Fault.REGISTRY_WIPE_DISK);
-case REGISTRY_LOST_REPLIES -> simulation.environment.registry().startLosingReplies();
+            case REGISTRY_WIPE_DISK, REGISTRY_ROLL_BACK_DISK ->
+                simulation.environment.registry().restartWithLostEntries(fault == Fault.REGISTRY_WIPE_DISK);
+            case REGISTRY_LOST_REPLIES -> simulation.environment.registry().startLosingReplies();
         };
     }
 

@@ -1,18 +1,12 @@
 package com.lucerna.exchange.system.settlement;
 
-import com.lucerna.exchange.registry.StoredRegistry;
-import com.lucerna.exchange.settlement.Registry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
-import com.lucerna.exchange.checkpoint.Digest;
-import com.lucerna.exchange.checkpoint.VerifyingKey;
-import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
-import com.lucerna.exchange.registry.RegistryGenesis;
-import com.lucerna.exchange.registry.SqliteRegistry;
-import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.registry.StoredRegistry;
+import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.storage.Volume;
 import java.io.IOException;
 import java.nio.ByteOrder;
@@ -53,9 +47,9 @@ class RecordedDataTest {
     void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal() {
         String output =
                 CommandRun.runCommand(directory, "replay", backup, "--offline").expectSuccess();
-        
+
         try (StoredRegistry stored = RegistryMigrationTest.openRegistry(directory)) {
-Registry registry = stored.getRegistry();
+            Registry registry = stored.getRegistry();
             Checkpoint latest = registry.findLatestCheckpoint().orElseThrow().checkpoint();
             assertThat(output).contains("status=loaded", "state_digest=" + latest.stateDigest() + " status=reproduced");
             assertThat(CommandRun.runCommand(directory, "replay", directory.resolve("genesis-backup"), "--offline")

@@ -1,11 +1,11 @@
 package com.lucerna.exchange.system.settlement;
 
-import com.lucerna.exchange.config.MirrorConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.registry.SqliteRegistry;
@@ -13,6 +13,7 @@ import com.lucerna.exchange.system.cluster.TestExchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,18 +109,24 @@ class WithdrawalTest {
         trading.cluster.killNode(Node.REGISTRY);
         Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(Deployment.REGISTRY_NAME);
         Files.move(dataDirectory, directory.resolve("first-lost-registry"));
-trading.exchange.waitUntilRecovered();
-trading.cluster.listOperators().forEach(trading.cluster::killNode);
-assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess()).contains("paid=0.000000");
+        trading.exchange.waitUntilRecovered();
+        trading.cluster.listOperators().forEach(trading.cluster::killNode);
+        assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
+                .contains("paid=0.000000");
 
-trading.cluster.killNode(Node.REGISTRY);
-Files.move(dataDirectory, directory.resolve("lost-registry"));
-Files.move(trading.exchange.getDeployment().getDataDirectory(MirrorConfig.NODE_NAME), directory.resolve("lost-mirror"));
+        trading.cluster.killNode(Node.REGISTRY);
+        Files.move(dataDirectory, directory.resolve("lost-registry"));
+        Files.move(
+                trading.exchange.getDeployment().getDataDirectory(MirrorConfig.NODE_NAME),
+                directory.resolve("lost-mirror"));
         trading.cluster.startNode(Node.REGISTRY);
         assertThatThrownBy(() -> trading.cluster.waitUntilReady(List.of(Node.REGISTRY)))
                 .hasMessageContaining("restore it from a backup");
 
-        Files.copy(backupFile, dataDirectory.resolve(SqliteRegistry.DATABASE_FILE_NAME));
+        Files.copy(
+                backupFile,
+                dataDirectory.resolve(SqliteRegistry.DATABASE_FILE_NAME),
+                StandardCopyOption.REPLACE_EXISTING);
         trading.exchange.waitUntilRecovered();
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
