@@ -231,12 +231,15 @@ public final class Upgrade {
 
     /** Restarts the gateways on this machine under another build, one at a time. Each drains its clients first. */
     public void restartGateways(JavaLauncher launcher) {
-        for (Node gateway : Node.listGateways(deployment)) {
-            cluster.stopNodes(List.of(gateway));
-            cluster.setLauncher(gateway, launcher);
-            cluster.startNode(gateway);
-            cluster.waitUntilReady(List.of(gateway));
-        }
+        Node.listGateways(deployment).forEach(gateway -> restartNode(gateway, launcher));
+    }
+
+    /** Restarts one server on this machine under another build. */
+    public void restartNode(Node node, JavaLauncher launcher) {
+        cluster.stopNodes(List.of(node));
+        cluster.setLauncher(node, launcher);
+        cluster.startNode(node);
+        cluster.waitUntilReady(List.of(node));
     }
 
     private ClusterHistory readHistory() {

@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,9 @@ public final class UpgradeCommand implements Subcommand {
         return new LocalCluster(option.loadDeployment(), true);
     }
 
-    @Command(name = "run", description = "Do a whole upgrade on this machine: operators first, then gateways.")
+    @Command(
+            name = "run",
+            description = "Do a whole upgrade on this machine: operators, then gateways, then the registry.")
     void runUpgrade(
             @Mixin DeploymentOption deployment,
             @Mixin BuildOptions build,
@@ -40,6 +43,8 @@ public final class UpgradeCommand implements Subcommand {
         } else {
             System.out.println("The only gateway keeps its release, because restarting it would interrupt clients.");
         }
+        new Upgrade(cluster).restartNode(Node.REGISTRY, build.createLauncher());
+        System.out.println("Restarted the registry.");
         System.out.println("Generation " + generation + " is active.");
     }
 

@@ -1,0 +1,195 @@
+package com.lucerna.exchange.system.release;
+
+import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
+import static com.lucerna.exchange.system.release.Build.CURRENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.Registry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Takes over an exchange that the last release created and ran, with open positions, a resting order, a paid withdrawal
+ * and a pending one. Each step is a command of one of the two builds, as an administrator would run it.
+ */
+final class ReleaseUpgradeTest {
+    private static final long MAX_GAP_MS = 1_000;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private static Path rootDirectory;
+
+    private static Build release;
+    private static Path directory;
+    private static String expectedAccountOutputs;
+
+    @BeforeAll
+    static void recordReleasedExchange() {
+        release = Build.buildRelease();
+        directory = rootDirectory.resolve("released");
+        release.runCommand(directory, "init --base-port 0 --epoch-s 2 --election-timeout-ms 300");
+        // 'cluster up' detaches the servers, so they would outlive an interrupted test.
+        Runtime.getRuntime().addShutdownHook(new Thread(ReleaseUpgradeTest::killServers));
+        try {
+            runReleasedCommands(
+                    "cluster up",
+                    "admin set-market BTCUSDT index_timeout_ms=0 funding_interval_ms=0 max_basis_ppm=0",
+                    "admin set-market OLDSDK index_timeout_ms=0",
+                    "admin set-market NEWSDK index_timeout_ms=0",
+                    "admin create-account --scopes oracle",
+                    "price BTCUSDT 100 --key 2",
+                    "price OLDSDK 100 --key 2",
+                    "price NEWSDK 100 --key 2");
+            createAccounts(3, 8);
+            runReleasedCommands(
+                    "admin set-limits 5 --max-open-orders 1000000 --requests-per-second 0",
+                    "admin set-limits 7 --max-open-orders 1000000 --requests-per-second 0",
+                    "order place BTCUSDT sell 2 100.50 --key 3",
+                    "order place BTCUSDT buy 0.5 --key 4",
+                    "withdraw 30 --key 3");
+            waitForCheckpoint();
+            assertThat(release.runCommand(directory, "claim --account 3")).contains("paid=30.000000 ");
+            release.runCommand(directory, "withdraw 100 --key 3");
+            expectedAccountOutputs = readAccountOutputs();
+            assertThat(expectedAccountOutputs).containsPattern("BTCUSDT +-0.500");
+            release.runCommand(directory, "cluster down");
+        } finally {
+            killServers();
+        }
+    }
+
+    @BeforeEach
+    void copyReleasedData(TestInfo test) {
+        directory = rootDirectory.resolve(test.getTestMethod().orElseThrow().getName());
+        Build.runProcess(List.of("cp", "-a", rootDirectory.resolve("released").toString(), directory.toString()));
+    }
+
+    @AfterEach
+    void stopExchange() {
+        killServers();
+    }
+
+    @Test
+    void upgradesEveryServerWhileBothSdksTrade() throws Exception {
+        release.runCommand(directory, "cluster up");
+        Deployment deployment = Deployment.load(directory);
+        try (var releasedTrader = new TraderProcess(release, deployment, 2, 5);
+                var currentTrader = new TraderProcess(CURRENT, deployment, 3, 7)) {
+            assertThat(countReleasedServers()).isEqualTo(6);
+            System.out.print(CURRENT.runCommand(directory, "upgrade run --timeout-s 180"));
+            assertThat(countReleasedServers()).isZero();
+            assertThat(readRulesVersion()).isEqualTo(RulesVersion.CURRENT);
+            waitForCheckpoint();
+            assertThat(releasedTrader.finishAndGetMaxGapMs())
+                    .as("P9, released SDK")
+                    .isLessThanOrEqualTo(MAX_GAP_MS);
+            assertThat(currentTrader.finishAndGetMaxGapMs())
+                    .as("P9, current SDK")
+                    .isLessThanOrEqualTo(MAX_GAP_MS);
+        }
+        checkDataWithReleasedCommands();
+    }
+
+    @Test
+    void opensReleasedDataByColdStart() {
+        CURRENT.runCommand(directory, "cluster up");
+        assertThat(readRulesVersion()).isEqualTo(RulesVersion.PREVIOUS);
+        waitForCheckpoint();
+        checkDataWithReleasedCommands();
+    }
+
+    private static void checkDataWithReleasedCommands() {
+        assertThat(readAccountOutputs()).isEqualTo(expectedAccountOutputs);
+        assertThat(release.runCommand(directory, "claim --account 3")).contains("paid=100.000000 ");
+        assertThat(CURRENT.runCommand(directory, "claim --account 3")).contains("paid=0.000000 ");
+        createAccounts(9, 9);
+        assertThat(release.runCommand(directory, "order place BTCUSDT buy 1.5 --key 9"))
+                .contains("FILLED filled=1.500");
+        assertThat(CURRENT.runCommand(directory, "admin create-account")).contains("account=10 key=10 ");
+    }
+
+    private static void createAccounts(int firstAccountId, int lastAccountId) {
+        String output = runReleasedCommands(IntStream.rangeClosed(firstAccountId, lastAccountId)
+                .boxed()
+                .flatMap(accountId -> Stream.of(
+                        "admin create-account --scopes read,trade,withdraw",
+                        "wallet --fund 100000 --account " + accountId,
+                        "deposit --amount 100000 --account " + accountId))
+                .toArray(String[]::new));
+        assertThat(output).contains("account=" + lastAccountId + " key=" + lastAccountId + " ");
+        Waits.waitUntil(
+                "the last deposit is credited",
+                TIMEOUT,
+                () -> callExchange(lastAccountId, ExchangeClient::getAccount).cash() > 0);
+    }
+
+    private static String readAccountOutputs() {
+        return runReleasedCommands("account --key 3", "account --key 4", "order list --key 3");
+    }
+
+    private static String runReleasedCommands(String... commands) {
+        return release.runCommands(directory, commands);
+    }
+
+    private static int readRulesVersion() {
+        return callExchange(3, ExchangeClient::getStatistics).rulesVersion();
+    }
+
+    private static <T> T callExchange(int keyId, Function<ExchangeClient, T> call) {
+        Deployment deployment = Deployment.load(directory);
+        var options = SessionOptions.createDefault(
+                DeploymentClients.listGateways(deployment, keyId), DeploymentClients.deriveApiKey(deployment, keyId));
+        try (var client = ExchangeClient.connect(
+                options, deployment.getAuthorityCertificateFile(), new SessionListener() {}, TIMEOUT)) {
+            return call.apply(client);
+        }
+    }
+
+    /** Waits until the registry holds the checkpoint of the epoch in progress. */
+    private static void waitForCheckpoint() {
+        var cluster = new LocalCluster(Deployment.load(directory), true);
+        long epoch = Waits.waitForValue(
+                        "the leader's status",
+                        TIMEOUT,
+                        () -> cluster.findLeader().flatMap(cluster.getStatusClient()::readStatus))
+                .path("epoch")
+                .asLong();
+        Registry registry = HttpRegistry.createClient(cluster.getDeployment());
+        Waits.waitUntil(
+                "epoch=" + epoch + " is registered",
+                TIMEOUT,
+                () -> registry.getStatus().latestEpoch() >= epoch);
+    }
+
+    private static long countReleasedServers() {
+        return ProcessHandle.allProcesses()
+                .flatMap(process -> process.info().arguments().stream())
+                .filter(arguments -> List.of(arguments)
+                        .containsAll(List.of(release.launcher().classPath(), directory.toString())))
+                .count();
+    }
+
+    private static void killServers() {
+        if (Deployment.isInitialized(directory)) {
+            new LocalCluster(Deployment.load(directory), true).close();
+        }
+    }
+}
