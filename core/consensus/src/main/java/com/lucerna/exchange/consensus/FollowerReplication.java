@@ -36,6 +36,16 @@ final class FollowerReplication {
         return state.isLeader() ? 0 : requiredSnapshotIndex;
     }
 
+    /** Returns the last entry of the current term that this log and the leader's hold, if two are a majority, or 0. */
+    long getReplicatedIndex() {
+        boolean isOnMajority = term == state.getTerm()
+                && state.config.getMajority() == 2
+                && state.isRecovered()
+                && matchIndex > state.getCommitIndex()
+                && log.getTerm(matchIndex) == term;
+        return isOnMajority ? matchIndex : 0;
+    }
+
     void requireReply() {
         isReplyRequired = true;
     }

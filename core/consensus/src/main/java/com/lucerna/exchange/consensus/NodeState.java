@@ -209,10 +209,9 @@ final class NodeState {
 
     void truncateLog(long firstRemovedIndex) {
         log.truncateSuffix(firstRemovedIndex);
-        if (firstRemovedIndex <= commitIndex) {
-            commitIndex = firstRemovedIndex - 1;
-            listener.onCommitRevoked(firstRemovedIndex);
-        }
+        boolean wasCommitted = firstRemovedIndex <= commitIndex;
+        commitIndex = Math.min(commitIndex, firstRemovedIndex - 1);
+        listener.onLogTruncated(firstRemovedIndex, wasCommitted);
     }
 
     void resetLog(long index, long entryTerm) {

@@ -225,6 +225,11 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
+    public long getReplicatedIndex() {
+        return Math.max(state.getCommitIndex(), follower.getReplicatedIndex());
+    }
+
+    @Override
     public RaftRole getRole() {
         return state.getRole();
     }

@@ -18,9 +18,9 @@ public interface RaftListener {
     default void onRecovered(boolean isUnconfirmed) {}
 
     /**
-     * Reports that the entries from {@code firstRemovedIndex}, which this node had reported committed, were replaced,
-     * and the commit index moved back. It happens only after another node's disk lost synced writes, and to entries that
-     * no witness released. The application must rebuild its state from a snapshot before that index.
+     * Reports that the entries from {@code firstRemovedIndex} were removed. An application that has applied one must
+     * rebuild its state from an earlier snapshot. Committed entries are removed, and the commit index moves back, only
+     * after another node's disk lost synced writes, and only if no witness released them.
      */
-    void onCommitRevoked(long firstRemovedIndex);
+    void onLogTruncated(long firstRemovedIndex, boolean wasCommitted);
 }

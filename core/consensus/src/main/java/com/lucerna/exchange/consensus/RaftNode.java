@@ -50,6 +50,13 @@ public interface RaftNode {
     /** Returns the highest index known to be durable on a majority. It may exceed this node's durable index. */
     long getCommitIndex();
 
+    /**
+     * Returns the highest index known to be in a majority's logs in its own term, durable or not; at least the commit
+     * index. Every later leader has those entries, unless a node of that majority crashes before its sync. The index
+     * falls back to the commit index in a new term.
+     */
+    long getReplicatedIndex();
+
     RaftRole getRole();
 
     long getTerm();

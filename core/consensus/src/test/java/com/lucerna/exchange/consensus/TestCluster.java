@@ -110,9 +110,11 @@ final class TestCluster {
             }
 
             @Override
-            public void onCommitRevoked(long firstRemovedIndex) {
-                node.revocationCount++;
-                node.checkedIndex = Math.min(node.checkedIndex, firstRemovedIndex - 1);
+            public void onLogTruncated(long firstRemovedIndex, boolean wasCommitted) {
+                if (wasCommitted) {
+                    node.revocationCount++;
+                    node.checkedIndex = Math.min(node.checkedIndex, firstRemovedIndex - 1);
+                }
             }
         };
         var config = new RaftConfig(nodeId, nodes.length, Set.of(0), RaftConfig.DEFAULT_ELECTION_TIMEOUT);

@@ -188,7 +188,7 @@ final class ConsensusAgent implements Agent {
 
         verifier.sendHashes(nowNs, isHandoffUnderWay());
         peers.flushLinks();
-        hints.writeHints(raft.getCommitIndex());
+        hints.writeHints(Math.max(raft.getCommitIndex(), replica.getSubmittedIndex()));
         if (!orderStatus.isSameAs(feedStatus)) {
             feedStatus = orderStatus;
             reportUpdater.run();
@@ -215,7 +215,8 @@ final class ConsensusAgent implements Agent {
 
     private int executeEntries(long nowNs) {
         int workCount = restorer.maintainState(nowNs);
-        workCount += replica.submitEntries(raft.getCommitIndex());
+        workCount += replica.submitEntries(
+                raft.getCommitIndex(), Math.min(verifier.getExecutableIndex(), log.getLastIndex()));
         long noticeIndex = witnesses.pollNoticeIndex(nowNs);
         if (noticeIndex > 0) {
             orderPort.sendCommitNotice(raft.getTerm(), noticeIndex);
@@ -446,9 +447,12 @@ final class ConsensusAgent implements Agent {
         }
 
         @Override
-        public void onCommitRevoked(long firstRemovedIndex) {
+        public void onLogTruncated(long firstRemovedIndex, boolean wasCommitted) {
             if (replica.getSubmittedIndex() >= firstRemovedIndex) {
-                restorer.requestRestore(0, "the committed entries from index=" + firstRemovedIndex + " were replaced");
+                restorer.requestRestore(
+                        0,
+                        "the executed entries from index=" + firstRemovedIndex + " were replaced, with wasCommitted="
+                                + wasCommitted);
             }
         }
     }

@@ -13,6 +13,10 @@ final class Cursor {
     }
 
     void increment() {
-        paddedValue.setRelease(VALUE_INDEX, paddedValue.getPlain(VALUE_INDEX) + 1);
+        add(1);
+    }
+
+    void add(long delta) {
+        paddedValue.setRelease(VALUE_INDEX, paddedValue.getPlain(VALUE_INDEX) + delta);
     }
 }

@@ -182,7 +182,7 @@ public final class EngineAgent implements Agent {
 
     @Override
     public void onClose() {
-        for (Slot slot; (slot = pipeline.peekUnexecuted()) != null; pipeline.markExecuted()) {
+        for (Slot slot; (slot = pipeline.peekUnexecuted(0)) != null; pipeline.markExecuted()) {
             if (slot.kind == Slot.Kind.LOAD) {
                 replaceMachine(slot.machine);
             }

@@ -12,10 +12,12 @@ public final class Pipeline {
     private static final int INITIAL_BUFFER_BYTES = 1024;
     /** Bounds the pool. Each pooled buffer is also limited to this size divided by the number of slots in use. */
     private static final long MAX_POOLED_BYTES = 128L << 20;
-    /** Outputs are several times larger than inputs, and their size is unknown until they are executed. */
+
     private static final long MAX_UNHASHED_INPUT_BYTES = 2 << 20;
 
     private static final long MAX_UNRELEASED_OUTPUT_BYTES = 128L << 20;
+    /** Execution waits while this much output is unpublished, so the ring holds at most this and one entry's more. */
+    static final long MAX_UNPUBLISHED_OUTPUT_BYTES = MAX_UNRELEASED_OUTPUT_BYTES + (32L << 20);
 
     private final Slot[] slots;
     private final int indexMask;
@@ -24,6 +26,8 @@ public final class Pipeline {
     private final Cursor released = new Cursor();
     private final Cursor published = new Cursor();
 
+    private final Cursor executedOutputBytes = new Cursor();
+    private final Cursor publishedOutputBytes = new Cursor();
     private final PrefetchHints hints = new PrefetchHints();
 
     // The consensus agent's own state, in a separate object so that its writes do not evict the fields above.
@@ -58,8 +62,7 @@ public final class Pipeline {
         long submittedCount = submitted.getValue();
         return submittedCount - accounting.reclaimedCount < slots.length
                 && submittedCount - accounting.hashedCount < slots.length / 8
-                && accounting.unhashedInputBytes < MAX_UNHASHED_INPUT_BYTES
-                && accounting.unreleasedOutputBytes < 2 * MAX_UNRELEASED_OUTPUT_BYTES;
+                && accounting.unhashedInputBytes < MAX_UNHASHED_INPUT_BYTES;
     }
 
     /** Returns an empty slot to fill in and {@link #markSubmitted}. Requires {@link #canSubmit()}. */
@@ -83,8 +86,14 @@ public final class Pipeline {
         submitted.increment();
     }
 
+    /** Returns null also while the later stages hold too much output, whose size is unknown before execution. */
     public @Nullable Slot peekUnexecuted() {
-        return peekSlot(executed.getValue(), submitted.getValue());
+        Slot slot = peekSlot(executed.getValue(), submitted.getValue());
+        return slot != null
+                        && executedOutputBytes.getValue() - publishedOutputBytes.getValue()
+                                < MAX_UNPUBLISHED_OUTPUT_BYTES
+                ? slot
+                : null;
     }
 
     /** Returns the submitted slot that is {@code distance} after the next one to execute. */
@@ -94,6 +103,7 @@ public final class Pipeline {
     }
 
     public void markExecuted() {
+        executedOutputBytes.add(getSlot(executed.getValue()).getOutput().getLength());
         executed.increment();
     }
 
@@ -130,6 +140,7 @@ public final class Pipeline {
     }
 
     public void markPublished() {
+        publishedOutputBytes.add(getSlot(published.getValue()).getOutput().getLength());
         published.increment();
     }
 

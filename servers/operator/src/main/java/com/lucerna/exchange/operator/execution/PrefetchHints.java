@@ -16,8 +16,8 @@ import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows the idle engine the batches that are still being synced, so that their cache misses overlap the wait for the
- * disk. Prefetching changes no state: a hint may be lost, or name an entry that is never committed.
+ * Shows the idle engine the batches that it may not execute yet, so that their cache misses overlap
+ * that wait. Prefetching changes no state: a hint may be lost, or name an entry that is never committed.
  */
 public final class PrefetchHints {
     private static final int CAPACITY_BYTES = 128 << 10;
@@ -42,12 +42,12 @@ public final class PrefetchHints {
             reader = log.openReader();
         }
 
-        /** Passes on the new entries after {@code commitIndex}. */
-        public void writeHints(long commitIndex) {
+        /** Passes on the new entries after {@code submittedIndex}. */
+        public void writeHints(long submittedIndex) {
             long lastIndex = log.getLastIndex();
-            long firstIndex = Math.max(Math.max(hintedIndex, commitIndex), log.getBaseIndex()) + 1;
+            long firstIndex = Math.max(Math.max(hintedIndex, submittedIndex), log.getBaseIndex()) + 1;
             hintedIndex = lastIndex;
-            if (lastIndex - commitIndex > MAX_HINTED_ENTRY_COUNT) {
+            if (lastIndex - submittedIndex > MAX_HINTED_ENTRY_COUNT) {
                 return;
             }
             for (long index = firstIndex; index <= lastIndex && reader.tryRead(index); index++) {

@@ -19,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Advances the verified index. Followers send the leader their latest output hash. The leader verifies an entry of its
- * own term once a majority has its hash there, and sends that hash back. A follower verifies it if its own is equal.
+ * Advances the verified index. Followers send the leader their latest output hash. The leader verifies a committed entry of
+ * its own term once a majority has its hash there, and sends that hash back. A follower verifies it if its own is
+ * equal.
  */
 public final class OutputVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(OutputVerifier.class);
@@ -46,6 +47,8 @@ public final class OutputVerifier {
     private long term;
     private int leaderId = RaftNode.NO_NODE;
     private long lastProgressNs;
+    /** On the leader: the highest index that a follower has executed in this term. */
+    private long claimedIndex;
 
     public OutputVerifier(OperatorSpec spec, RaftNode raft, Replica replica, PeerLinks peers) {
         this.spec = spec;
@@ -75,7 +78,17 @@ public final class OutputVerifier {
         boolean isExpected = message.isVerified() == Flag.YES ? peerId == leaderId : isLeader();
         if (message.term() == term && isExpected) {
             claims[peerId].addClaim(message);
+            claimedIndex = isLeader() ? Math.max(claimedIndex, message.logIndex()) : 0;
         }
+    }
+
+    /**
+     * Returns the highest index that a majority has received. A follower states hashes of such entries only, so the leader
+     * learns of them without a message of its own.
+     */
+    public long getExecutableIndex() {
+        followTerm();
+        return Math.max(raft.getReplicatedIndex(), claimedIndex);
     }
 
     public void onHashTie(int peerId, HashTieDecoder message) {
@@ -104,7 +117,8 @@ public final class OutputVerifier {
         followTerm();
         if (!isLeader()) {
             if (leaderId != RaftNode.NO_NODE && raft.isRecovered()) {
-                sendHash(leaderId, replica.getHashedIndex(), nowNs);
+                // Later entries are of an earlier term, and this leader may replace them.
+                sendHash(leaderId, Math.min(replica.getHashedIndex(), raft.getReplicatedIndex()), nowNs);
             }
         } else if (replica.getVerifiedIndex() >= raft.getTermStartIndex()) {
             for (int peerId = 0; peerId < claims.length; peerId++) {
@@ -127,6 +141,7 @@ public final class OutputVerifier {
         if (raft.getTerm() != term || raft.getLeaderId() != leaderId) {
             term = raft.getTerm();
             leaderId = raft.getLeaderId();
+            claimedIndex = 0;
             for (int peerId = 0; peerId < claims.length; peerId++) {
                 resetPeer(peerId);
             }
@@ -138,7 +153,8 @@ public final class OutputVerifier {
     }
 
     private void verifyAsFollower() {
-        for (HashClaims.Claim claim; (claim = claims[leaderId].pollClaim(replica.getHashedIndex())) != null; ) {
+        long maxIndex = Math.min(replica.getHashedIndex(), raft.getCommitIndex());
+        for (HashClaims.Claim claim; (claim = claims[leaderId].pollClaim(maxIndex)) != null; ) {
             if (!history.contains(claim.index) || claim.index <= replica.getVerifiedIndex()) {
                 continue;
             }
@@ -148,7 +164,7 @@ public final class OutputVerifier {
                         "a majority has " + claim + ", but this operator has " + history.describeIndex(claim.index)));
                 return;
             }
-            replica.markVerified(claim.term, claim.index);
+            replica.markVerified(claim.term, claim.index, raft.getCommitIndex());
         }
     }
 
@@ -160,15 +176,16 @@ public final class OutputVerifier {
             }
             disagreeingCount += isDisagreeing[peerId] ? 1 : 0;
         }
-        long majorityIndex = findMajorityIndex();
+        // Equal hashes of a chain imply equal hashes at every earlier index.
+        long majorityIndex = Math.min(findMajorityIndex(), raft.getCommitIndex());
         if (majorityIndex > replica.getVerifiedIndex()
                 && majorityIndex >= raft.getTermStartIndex()
                 && history.contains(majorityIndex)) {
-            replica.markVerified(term, majorityIndex);
+            replica.markVerified(term, majorityIndex, raft.getCommitIndex());
             lastProgressNs = nowNs;
         }
         long hashedIndex = replica.getHashedIndex();
-        if (disagreeingCount == 0 || replica.getVerifiedIndex() == hashedIndex) {
+        if (disagreeingCount == 0 || replica.getVerifiedIndex() >= Math.min(hashedIndex, raft.getCommitIndex())) {
             lastProgressNs = nowNs;
         } else if (spec.getOperatorCount() - disagreeingCount < spec.getMajorityCount()) {
             replica.reportDivergence(Divergence.createOutvoted(

@@ -21,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The consensus agent's side of execution: submits committed entries to the engine agent, hashes their outputs, and
- * holds the three indexes {@code verified <= hashed <= submitted}.
+ * The consensus agent's side of execution: submits entries to the engine agent and hashes their outputs. A batch is
+ * submitted as soon as a majority has received it, so that it executes while it is being synced
+ * (journal/execution-during-sync.md). Every other entry has effects outside the engine, and waits for its commit.
  */
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -36,9 +37,11 @@ public final class Replica {
     private final Runnable wakeEngine;
     private final HashHistory history;
     private final EngineOutlook outlook = new EngineOutlook();
+    private final ExecutionProgress progress = new ExecutionProgress();
+    private final EpochMeter epochMeter = new EpochMeter();
     private final LogEntry entry = new LogEntry();
 
-    /** The state after {@link #submittedIndex}; while not loaded, the last one known. */
+    /** The state after the last submitted entry; while not loaded, the last one known. */
     private ClusterState committedState;
 
     private OutputChain chain = new OutputChain(new byte[OutputChain.HASH_BYTES]);
@@ -51,19 +54,12 @@ public final class Replica {
 
     private long baseEpoch;
     private long basePosition;
-    private long baseIndex;
-    private long lastEpochEndTimeMs;
-    private long epochEntryBytes;
-    private long epochStartPosition;
-    private long lastEpochEntryBytes;
-    private long lastEpochEntryCount;
-    private long submittedIndex;
-    private long hashedIndex;
-    private long verifiedIndex;
+    /** The next entry to submit, if it must wait for its commit. */
+    private long commitRequiredIndex;
+    /** The part of the next unhashed slot's outputs that the chain has. */
+    private int hashedOutputBytes;
+
     private int observedGeneration;
-    private long verifiedTerm;
-    private long verifiedPosition;
-    private long verifiedTimeMs;
     private long lastHandoffIndex;
     private long lastControlIndex;
     private long witnessedIndex;
@@ -88,11 +84,8 @@ public final class Replica {
         isLoaded = false;
         firstCurrentSlot = pipeline.getSubmittedCount();
         history.clear();
-        submittedIndex = 0;
-        hashedIndex = 0;
-        verifiedIndex = 0;
-        verifiedTerm = 0;
-        verifiedPosition = 0;
+        progress.resetTo(0, 0, 0, progress.getVerifiedTimeMs(), 0);
+        hashedOutputBytes = 0;
         requiredPosition = 0;
         divergence = null;
         lastControlIndex = 0;
@@ -116,49 +109,48 @@ public final class Replica {
         chain = new OutputChain(restored.cluster().getOutputHash());
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = committedState.getPosition();
-        epochStartPosition = basePosition;
-        lastEpochEndTimeMs = committedState.getTimeMs();
-        epochEntryBytes = 0;
+        epochMeter.startEpoch(committedState);
         isAlignedWithLog = restored.address().generation() == generation;
-        submittedIndex = isAlignedWithLog ? restored.address().index() : 0;
-        baseIndex = submittedIndex;
-        hashedIndex = submittedIndex;
-        verifiedIndex = submittedIndex;
-        verifiedTerm = isAlignedWithLog ? restored.address().term() : 0;
-        verifiedPosition = committedState.getPosition();
-        verifiedTimeMs = committedState.getTimeMs();
-        lastHandoffIndex = submittedIndex;
-        witnessedIndex = submittedIndex;
-        activationIndex = committedState.getGeneration() >= generation ? submittedIndex : Long.MAX_VALUE;
+        long index = isAlignedWithLog ? restored.address().index() : 0;
+        long term = isAlignedWithLog ? restored.address().term() : 0;
+        progress.resetTo(
+                term, index, basePosition, committedState.getTimeMs(), isAlignedWithLog ? index : logBaseIndex);
+        lastHandoffIndex = index;
+        witnessedIndex = index;
+        activationIndex = committedState.getGeneration() >= generation ? index : Long.MAX_VALUE;
         if (isAlignedWithLog) {
-            history.appendHash(submittedIndex, verifiedPosition, verifiedTimeMs, chain.getHash());
+            history.appendHash(index, basePosition, committedState.getTimeMs(), chain.getHash());
         }
         firstCurrentSlot = pipeline.getSubmittedCount();
         submitLoad(new StateMachine(committedState.copy(), restored.engine()));
-        submittedIndex = isAlignedWithLog ? submittedIndex : logBaseIndex;
         isLoaded = true;
     }
 
     private void submitLoad(@Nullable StateMachine machine) {
-        Slot slot = pipeline.claimSlot(Slot.Kind.LOAD, submittedIndex, verifiedTerm);
+        Slot slot = pipeline.claimSlot(Slot.Kind.LOAD, progress.getVerifiedIndex(), progress.getVerifiedTerm());
         slot.machine = machine;
         pipeline.markSubmitted(slot);
         wakeEngine.run();
         isUnloadPending = false;
     }
 
-    /** Passes the entries up to {@code commitIndex} to the engine agent, as far as the pipeline has space. */
-    public int submitEntries(long commitIndex) {
+    /**
+     * Passes batches up to {@code executableIndex}, and other entries up to {@code commitIndex}, to the engine agent, in
+     * order and as far as the pipeline has space.
+     */
+    public int submitEntries(long commitIndex, long executableIndex) {
         if (isUnloadPending && pipeline.canSubmit()) {
             submitLoad(null);
         }
         int entryCount = 0;
-        while (isLoaded
-                && submittedIndex < commitIndex
-                && requiredPosition == 0
-                && pipeline.canSubmit()
-                && reader.tryRead(submittedIndex + 1)) {
-            submitEntry(submittedIndex + 1);
+        for (long index = progress.getSubmittedIndex() + 1;
+                isLoaded
+                        && index <= (index == commitRequiredIndex ? commitIndex : executableIndex)
+                        && requiredPosition == 0
+                        && pipeline.canSubmit()
+                        && reader.tryRead(index)
+                        && trySubmitEntry(index, index <= commitIndex);
+                index++) {
             entryCount++;
         }
         if (entryCount > 0) {
@@ -167,15 +159,20 @@ public final class Replica {
         return entryCount;
     }
 
-    private void submitEntry(long index) {
+    private boolean trySubmitEntry(long index, boolean isCommitted) {
         Slot slot;
         if (reader.getType() == EntryType.APPLICATION) {
             entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength());
-            if (committedState.isMissingEntriesBefore(entry)) {
-                requiredPosition = entry.getPosition() - 1;
-                return;
+            boolean isMissingEntries = committedState.isMissingEntriesBefore(entry);
+            if (!isCommitted && (isMissingEntries || entry.getKind() != EntryKind.BATCH)) {
+                commitRequiredIndex = index;
+                return false;
             }
-            epochEntryBytes += entry.getLength();
+            if (isMissingEntries) {
+                requiredPosition = entry.getPosition() - 1;
+                return false;
+            }
+            epochMeter.addEntry(entry.getLength());
             if (committedState.applyEntry(entry) && entry.getKind() != EntryKind.BATCH) {
                 noteControlEntry(index);
             }
@@ -185,17 +182,14 @@ public final class Replica {
             slot = pipeline.claimSlot(Slot.Kind.RAFT_ENTRY, index, reader.getTerm());
         }
         pipeline.markSubmitted(slot);
-        submittedIndex = index;
+        progress.markSubmitted(index);
+        return true;
     }
 
     private void noteControlEntry(long index) {
         lastControlIndex = index;
         if (entry.getKind().isEpochEnd()) {
-            lastEpochEndTimeMs = committedState.getTimeMs();
-            lastEpochEntryBytes = epochEntryBytes;
-            lastEpochEntryCount = committedState.getPosition() - epochStartPosition;
-            epochStartPosition = committedState.getPosition();
-            epochEntryBytes = 0;
+            epochMeter.endEpoch(committedState);
         }
         if (entry.getKind() == EntryKind.EPOCH_END) {
             return;
@@ -215,35 +209,49 @@ public final class Replica {
     /** Extends the output hash over the executed slots. */
     public int hashOutputs() {
         int slotCount = 0;
-        int hashedBytes = 0;
-        for (Slot slot; hashedBytes < MAX_HASHED_BYTES_PER_CYCLE && (slot = pipeline.peekUnhashed()) != null; ) {
+        int budgetBytes = MAX_HASHED_BYTES_PER_CYCLE;
+        for (Slot slot; (slot = pipeline.peekUnhashed()) != null; ) {
             if (isCurrentSlot(pipeline.getHashedCount()) && divergence == null) {
-                hashSlot(slot);
+                budgetBytes -= slot.hasEffect ? hashOutputPart(slot, budgetBytes) : 0;
+                if (hashedOutputBytes > 0) {
+                    return slotCount + 1;
+                }
+                recordHash(slot);
             }
             if (slot.frozenEngine != null) {
                 slot.frozenEngine.close();
                 slot.frozenEngine = null;
             }
-            hashedBytes += slot.getOutput().getLength();
+
             pipeline.markHashed(slot);
             slotCount++;
         }
         return slotCount;
     }
 
-    private void hashSlot(Slot slot) {
+    /** Adds about {@code budgetBytes} of the slot's outputs to the chain, and returns their exact size. */
+    private int hashOutputPart(Slot slot, int budgetBytes) {
+        if (hashedOutputBytes == 0) {
+            chain.beginEntry(slot.position, slot.timeMs);
+        }
+        int length = Math.min(slot.getOutput().getLength() - hashedOutputBytes, Math.max(1, budgetBytes));
+        chain.addOutputs(slot.getOutput().getArray(), hashedOutputBytes, length);
+        hashedOutputBytes += length;
+        if (hashedOutputBytes == slot.getOutput().getLength()) {
+            chain.endEntry();
+            hashedOutputBytes = 0;
+        }
+        return length;
+    }
+
+    private void recordHash(Slot slot) {
         outlook.copyFrom(slot);
         if (slot.kind == Slot.Kind.QUERY || slot.kind == Slot.Kind.LOAD) {
             return;
         }
         if (slot.hasEffect) {
             isAlignedWithLog = true;
-            chain.appendOutputs(
-                    slot.position,
-                    slot.timeMs,
-                    slot.getOutput().getArray(),
-                    0,
-                    slot.getOutput().getLength());
+
             long expectedPrefix =
                     entry.wrap(slot.getInput(), 0, slot.inputLength).getExpectedHashPrefix();
             if (expectedPrefix != LogEntry.NO_EXPECTED_HASH && expectedPrefix != chain.getHashPrefix()) {
@@ -254,7 +262,7 @@ public final class Replica {
                 return;
             }
         }
-        hashedIndex = slot.index;
+        progress.markHashed(slot.index);
         if (isAlignedWithLog) {
             history.appendHash(slot.index, slot.position, slot.timeMs, chain.getHash());
         }
@@ -283,7 +291,7 @@ public final class Replica {
 
     /** Records that the committed entries up to {@code index} survive a rollback; see {@link CommitWitnesses}. */
     void markWitnessed(long index) {
-        witnessedIndex = Math.max(witnessedIndex, Math.min(index, submittedIndex));
+        witnessedIndex = Math.max(witnessedIndex, Math.min(index, progress.getSubmittedIndex()));
         saveSnapshotIfWitnessed();
     }
 
@@ -309,11 +317,8 @@ public final class Replica {
     }
 
     /** Records that a majority, in {@code term}, has this operator's hash at {@code index}, which is in the history. */
-    void markVerified(long term, long index) {
-        verifiedTerm = term;
-        verifiedIndex = index;
-        verifiedPosition = history.getPosition(index);
-        verifiedTimeMs = history.getTimeMs(index);
+    void markVerified(long term, long index, long commitIndex) {
+        progress.markVerified(term, index, commitIndex, history);
     }
 
     /** Stops hashing, and thereby verification, until the state is restored. */
@@ -347,7 +352,7 @@ public final class Replica {
 
     /** Returns whether the handoff phase of {@link #getCommittedState()} is verified. */
     public boolean isPhaseVerified() {
-        return isLoaded && verifiedIndex >= lastHandoffIndex;
+        return isLoaded && progress.getVerifiedIndex() >= lastHandoffIndex;
     }
 
     /** Returns whether that phase is also witnessed. */
@@ -357,7 +362,7 @@ public final class Replica {
 
     /** Returns whether this cluster is the first one, or has verified the COMMIT that made it active. */
     public boolean isActivated() {
-        return isLoaded && verifiedIndex >= activationIndex;
+        return isLoaded && progress.getVerifiedIndex() >= activationIndex;
     }
 
     /** Returns whether a later cluster has taken over. */
@@ -387,26 +392,25 @@ public final class Replica {
 
     /** Returns whether a leader has confirmed the state, which until then may be arbitrarily old. */
     public boolean hasVerifiedSinceLoad() {
-        return isLoaded && verifiedIndex > baseIndex;
+        return progress.hasVerifiedSinceLoad();
     }
 
     public long getLastEpochEndTimeMs() {
-        return lastEpochEndTimeMs;
+        return epochMeter.getStartTimeMs();
     }
 
     /** Returns the size of the submitted entries of the epoch of {@link #getCommittedState()}. */
     public long getEpochEntryBytes() {
-        return epochEntryBytes;
+        return epochMeter.getEntryBytes();
     }
 
     long getEpochStartPosition() {
-        return epochStartPosition;
+        return epochMeter.getStartPosition();
     }
 
     /** Returns the mean size of the entries of this epoch and the last one. */
     long getMeanEntryBytes() {
-        long entryCount = lastEpochEntryCount + committedState.getPosition() - epochStartPosition;
-        return Math.max(LogEntry.HEADER_BYTES, (lastEpochEntryBytes + epochEntryBytes) / Math.max(1, entryCount));
+        return epochMeter.getMeanEntryBytes(committedState.getPosition());
     }
 
     public HashHistory getHistory() {
@@ -418,27 +422,27 @@ public final class Replica {
     }
 
     public long getSubmittedIndex() {
-        return submittedIndex;
+        return progress.getSubmittedIndex();
     }
 
     public long getHashedIndex() {
-        return hashedIndex;
+        return progress.getHashedIndex();
     }
 
     public long getVerifiedIndex() {
-        return verifiedIndex;
+        return progress.getVerifiedIndex();
     }
 
     /** Returns the term of the entry at the verified index. */
     public long getVerifiedTerm() {
-        return verifiedTerm;
+        return progress.getVerifiedTerm();
     }
 
     public long getVerifiedPosition() {
-        return verifiedPosition;
+        return progress.getVerifiedPosition();
     }
 
     public long getVerifiedTimeMs() {
-        return verifiedTimeMs;
+        return progress.getVerifiedTimeMs();
     }
 }

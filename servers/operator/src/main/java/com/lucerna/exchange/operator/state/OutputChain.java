@@ -25,14 +25,27 @@ public final class OutputChain {
 
     /** Extends the chain by one entry, whose output records are {@code length} bytes of {@code outputs}. */
     public void appendOutputs(long position, long timeMs, byte[] outputs, int offset, int length) {
+        beginEntry(position, timeMs);
+        addOutputs(outputs, offset, length);
+        endEntry();
+    }
+
+    /** Starts an entry whose outputs are added in parts. The hash stays the previous entry's until {@link #endEntry}. */
+    public void beginEntry(long position, long timeMs) {
         link.putLong(HASH_BYTES, position, ByteOrder.LITTLE_ENDIAN);
         link.putLong(HASH_BYTES + Long.BYTES, timeMs, ByteOrder.LITTLE_ENDIAN);
         digest.update(linkBytes);
+    }
+
+    public void addOutputs(byte[] outputs, int offset, int length) {
         digest.update(outputs, offset, length);
+    }
+
+    public void endEntry() {
         try {
             digest.digest(linkBytes, 0, HASH_BYTES);
         } catch (DigestException e) {
-            throw new IllegalStateException("SHA-256 failed at position=" + position, e);
+            throw new IllegalStateException("SHA-256 failed", e);
         }
     }
 

@@ -59,6 +59,31 @@ class PipelineTest {
         assertThat(pipeline.peekUnpublished()).isNull();
     }
 
+    @Test
+    void boundsTheOutputOfAReplayThatCannotBeVerifiedYet() {
+        int outputBytes = 48 << 20;
+        while (pipeline.canSubmit()) {
+            submitEntry();
+        }
+        for (Slot slot; (slot = pipeline.peekUnexecuted()) != null; pipeline.markExecuted()) {
+            while (slot.getOutput().getLength() < outputBytes) {
+                slot.getOutput().appendRecord(0, 0, 1024);
+            }
+        }
+        assertThat(pipeline.getExecutedCount())
+                .isLessThan(pipeline.getSubmittedCount())
+                .isEqualTo(Math.ceilDiv(Pipeline.MAX_UNPUBLISHED_OUTPUT_BYTES, outputBytes));
+
+        for (Slot slot; (slot = pipeline.peekUnhashed()) != null; ) {
+            pipeline.markHashed(slot);
+        }
+        while (pipeline.isUnreleasedBacklogFull()) {
+            pipeline.markReleased(Objects.requireNonNull(pipeline.peekUnreleased()));
+            pipeline.markPublished();
+        }
+        assertThat(pipeline.peekUnexecuted()).isNotNull();
+    }
+
     private void submitEntry() {
         input.putLong(0, pipeline.getSubmittedCount());
         Slot slot = pipeline.claimSlot(Slot.Kind.ENTRY, 0, 0);

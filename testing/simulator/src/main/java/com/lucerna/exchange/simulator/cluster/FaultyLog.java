@@ -4,10 +4,11 @@ import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
 /** Forwards every call to the production log, except for the one answer that a planted bug falsifies. */
-record FaultyLog(RaftLog delegate, PlantedBug bug) implements RaftLog {
+record FaultyLog(RaftLog delegate, PlantedBug bug, LongConsumer durableIndexObserver) implements RaftLog {
 
     @Override
     public DiskCondition getDiskCondition() {
@@ -31,7 +32,9 @@ record FaultyLog(RaftLog delegate, PlantedBug bug) implements RaftLog {
 
     @Override
     public long getDurableIndex() {
-        return bug == PlantedBug.ACKNOWLEDGE_BEFORE_SYNC ? getLastIndex() : delegate.getDurableIndex();
+        long durableIndex = delegate.getDurableIndex();
+        durableIndexObserver.accept(durableIndex);
+        return bug == PlantedBug.ACKNOWLEDGE_BEFORE_SYNC ? getLastIndex() : durableIndex;
     }
 
     @Override

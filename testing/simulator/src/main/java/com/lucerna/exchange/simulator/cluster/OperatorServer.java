@@ -1,12 +1,15 @@
 package com.lucerna.exchange.simulator.cluster;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.consensus.EntryType;
+import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.operator.OperatorEnvironment;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.engine.RepeatingEngine;
@@ -38,6 +41,7 @@ public final class OperatorServer extends Server {
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
+    private long durableIndex;
     private long extraLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
@@ -73,6 +77,7 @@ public final class OperatorServer extends Server {
         Runnable wake = process::wake;
         SegmentedLog newLog = SegmentedLog.open(disks.getFirst(), logSettings, metrics, wake, wake, wake);
         log = newLog;
+        durableIndex = newLog.getDurableIndex();
         scheduler.writeTrace(
                 host + " found its log " + newLog.getDiskCondition() + " with lastIndex=" + newLog.getLastIndex());
         var identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, spec.getGeneration(), spec.operatorId());
@@ -81,7 +86,7 @@ public final class OperatorServer extends Server {
                 new OperatorEnvironment(
                         _ -> process.createNetwork(identity),
                         _ -> wake,
-                        new FaultyLog(newLog, environment.plantedBug()),
+                        new FaultyLog(newLog, environment.plantedBug(), index -> durableIndex = index),
                         newLog::getFreeBytes,
                         environment.shape().logBudgetBytes(),
                         disks.getLast(),
@@ -126,6 +131,9 @@ public final class OperatorServer extends Server {
 
     @Override
     void releaseProgram() {
+        if (log != null) {
+            reportUnsyncedEntries(log);
+        }
         if (node != null) {
             disks.forEach(disk -> disk.setDiscardingChanges(true));
             node.getAgents().values().forEach(Agent::onClose);
@@ -134,6 +142,19 @@ public final class OperatorServer extends Server {
         node = null;
         log = null;
         engine = null;
+    }
+
+    private void reportUnsyncedEntries(SegmentedLog crashedLog) {
+        LogReader reader = crashedLog.openReader();
+        long firstIndex = Math.max(durableIndex, crashedLog.getBaseIndex()) + 1;
+        for (long index = firstIndex; index <= crashedLog.getLastIndex() && reader.tryRead(index); index++) {
+            if (reader.getType() == EntryType.APPLICATION) {
+                environment
+                        .executions()
+                        .addUnsyncedEntry(
+                                new LogEntry().wrap(reader.getBuffer(), reader.getOffset(), reader.getLength()));
+            }
+        }
     }
 
     /** Only an error of the log's disk may stop an operator. */

@@ -43,10 +43,9 @@ public final class CheckedEngine extends DelegatingEngine {
         }
         int startOffset = output.getLength();
         delegate.execute(position, timeMs, inputs, offset, length, output);
-        byte[] inputBytes = new byte[length];
-        inputs.getBytes(offset, inputBytes);
+
         int outputHash = computeHash(output.getArray(), startOffset, output.getLength());
-        history.addExecution(position, timeMs, getRulesVersion(), computeHash(inputBytes, 0, length), outputHash);
+        history.addExecution(position, timeMs, getRulesVersion(), hashInputs(inputs, offset, length), outputHash);
         if (twin != null) {
             twinOutput.clear();
             twin.setRulesVersion(getRulesVersion());
@@ -77,6 +76,12 @@ public final class CheckedEngine extends DelegatingEngine {
             closeTwin();
             twin = restored;
         }
+    }
+
+    static int hashInputs(DirectBuffer inputs, int offset, int length) {
+        byte[] bytes = new byte[length];
+        inputs.getBytes(offset, bytes);
+        return computeHash(bytes, 0, length);
     }
 
     private static int computeHash(byte[] bytes, int startOffset, int endOffset) {

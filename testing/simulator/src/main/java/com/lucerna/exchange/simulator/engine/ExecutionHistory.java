@@ -2,16 +2,25 @@ package com.lucerna.exchange.simulator.engine;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.simulator.check.Verdict;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
-/** Checks that every engine of every generation executes the same batch at each input position, with equal outputs. */
+/**
+ * Checks that every engine of every generation executes the same batch at each input position, with equal outputs. Only
+ * a batch that a crash removed from a log before its sync may be replaced by another.
+ */
 public final class ExecutionHistory {
     private record Execution(long timeMs, int rulesVersion, int inputHash, int outputHash) {}
 
+    private record BatchId(long position, long timeMs, int inputHash) {}
+
     private final Verdict verdict;
     private final Map<Long, Execution> executions = new HashMap<>();
+    private final Set<BatchId> unsyncedBatches = new HashSet<>();
     private boolean canRevokeCommits;
     private boolean isDivergenceExpected;
 
@@ -22,6 +31,14 @@ public final class ExecutionHistory {
     /** Ends the check: after a disk rollback, a batch that was executed but not released may be replaced. */
     public void allowRevokedCommits() {
         canRevokeCommits = true;
+    }
+
+    /** Records that an operator crashed while {@code entry} was in its log, but not durable. */
+    public void addUnsyncedEntry(LogEntry entry) {
+        unsyncedBatches.add(new BatchId(
+                entry.getPosition(),
+                entry.getTimeMs(),
+                CheckedEngine.hashInputs(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength())));
     }
 
     public void expectDivergence() {
@@ -38,7 +55,13 @@ public final class ExecutionHistory {
     void addExecution(long position, long timeMs, int rulesVersion, int inputHash, int outputHash) {
         var execution = new Execution(timeMs, rulesVersion, inputHash, outputHash);
         Execution previous = executions.putIfAbsent(position, execution);
-        if (previous != null && !previous.equals(execution) && !canRevokeCommits) {
+        if (previous == null || previous.equals(execution) || canRevokeCommits) {
+            return;
+        }
+        var previousId = new BatchId(position, previous.timeMs(), previous.inputHash());
+        if (!previousId.equals(new BatchId(position, timeMs, inputHash)) && unsyncedBatches.contains(previousId)) {
+            executions.put(position, execution);
+        } else {
             verdict.report(
                     Promise.P2, "position=" + position + " was executed as " + previous + " and as " + execution);
         }
