@@ -5,7 +5,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.lang.management.ManagementFactory;
@@ -44,6 +43,11 @@ public final class EpollNetwork implements Network {
     private record Timer(long deadlineNs, Runnable action) {}
 
     final SourceQuota<TlsLink> anonymousLinks;
+    /**
+     * A link ends before it has sent this much, and its owner reconnects. RFC 8446 §5.5 allows an AES-GCM key 362 GiB, and
+     * the binding of BoringSSL cannot start a key update.
+     */
+    long maxKeyBytes = 256L << 30;
 
     private final TlsCredentials credentials;
     private final IoHandler ioHandler;
@@ -66,7 +70,7 @@ public final class EpollNetwork implements Network {
 
     EpollNetwork(TlsCredentials credentials, SourceQuota<TlsLink> anonymousLinks) {
         this.anonymousLinks = anonymousLinks;
-        Epoll.ensureAvailability();
+
         this.credentials = credentials;
         this.ioHandler = EpollIoHandler.newFactory().newHandler(new InlineExecutor());
         ioHandler.initialize();

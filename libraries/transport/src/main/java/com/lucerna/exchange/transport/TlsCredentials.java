@@ -6,7 +6,9 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
@@ -30,10 +32,22 @@ public final class TlsCredentials {
 
     /** Creates credentials from PEM text. Without {@code identity} they can only open {@link LinkKind#CLIENT} links. */
     public TlsCredentials(String authorityCertificate, @Nullable PemCertificate identity) {
+        checkPlatform();
         trustManager = AuthorityTrustManager.parse(authorityCertificate);
         this.identity = identity;
         // Reports a malformed file now, and loads the native library before any agent runs.
         prepareContext(identity == null ? LinkKind.CLIENT : LinkKind.INTERNAL, /* isServer= */ false);
+    }
+
+    private static void checkPlatform() {
+        Throwable cause = Epoll.isAvailable() ? OpenSsl.unavailabilityCause() : Epoll.unavailabilityCause();
+        if (cause != null) {
+            throw new UserInputException(
+                    "cannot load the native network libraries, which need Linux on x86-64 and an executable java.io.tmpdir: os.name="
+                            + System.getProperty("os.name") + " os.arch=" + System.getProperty("os.arch") + " cause="
+                            + cause,
+                    cause);
+        }
     }
 
     /** Loads the credentials of a server or of the administrator. */

@@ -308,7 +308,8 @@ final class TlsLink extends Selectable implements Link {
         } else if (authenticatedPeer == null) {
             setInterest(READABLE);
         } else {
-            records = new TlsRecordLayer(getSocket(), step.getEngine(), buffers, step.getUnreadCiphertext());
+            records = new TlsRecordLayer(
+                    getSocket(), step.getEngine(), buffers, step.getUnreadCiphertext(), network.maxKeyBytes);
             undeliveredInput = buffers.saveBytes(step.getEarlyPlaintext());
             handshake = null;
             peer = authenticatedPeer;
@@ -404,6 +405,9 @@ final class TlsLink extends Selectable implements Link {
         }
         isSocketFull = !isComplete;
         setInterest(WRITABLE, isSocketFull);
+        if (requireNonNull(records).isKeyExhausted()) {
+            beginClose("the link must reconnect for new TLS keys");
+        }
     }
 
     private void beginClose(String reason) {
@@ -424,8 +428,19 @@ final class TlsLink extends Selectable implements Link {
         }
     }
 
+    private void sendClosingAlert() {
+        try {
+            if (records != null && !hasWriteFailed) {
+                records.sendClosingAlert();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOGGER.trace("the peer closed before close_notify", e);
+        }
+    }
+
     private void releaseResources() {
         network.anonymousLinks.removeItem(this);
+        sendClosingAlert();
         closeSocket();
         if (handshake != null) {
             handshake.releaseEngine();

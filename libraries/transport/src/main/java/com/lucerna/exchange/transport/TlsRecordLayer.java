@@ -1,29 +1,30 @@
 package com.lucerna.exchange.transport;
 
-import static com.lucerna.exchange.transport.LinkBuffers.MAX_RECORD_BYTES;
 import static com.lucerna.exchange.transport.LinkBuffers.TRANSFER_BYTES;
 
 import io.netty.channel.unix.Socket;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Moves plaintext through the TLS engine and the non-blocking socket of an established link. */
 final class TlsRecordLayer {
     private final Socket socket;
-    private final SSLEngine engine;
+    private final TlsSession session;
     private LinkBuffers buffers;
-    /** Received ciphertext that is not yet decrypted: normally the start of a record. */
+    private long remainingKeyBytes;
+    /** Ciphertext that arrived with the end of the handshake. */
     private @Nullable ByteQueue unreadCiphertext;
     /** Ciphertext that the socket did not accept. */
     private @Nullable ByteQueue unsentCiphertext;
 
-    TlsRecordLayer(Socket socket, SSLEngine engine, LinkBuffers buffers, byte[] initialCiphertext) {
+    TlsRecordLayer(Socket socket, SSLEngine engine, LinkBuffers buffers, byte[] initialCiphertext, long maxKeyBytes) {
+        // Links that carry the same traffic must not all end at once.
+        remainingKeyBytes = ThreadLocalRandom.current().nextLong(maxKeyBytes / 2, maxKeyBytes);
         this.socket = socket;
-        this.engine = engine;
+        this.session = new TlsSession(engine);
         this.buffers = buffers;
         this.unreadCiphertext = buffers.saveBytes(initialCiphertext);
     }
@@ -41,9 +42,7 @@ final class TlsRecordLayer {
             int offset = ciphertext.getWriteOffset();
             int readBytes = socket.recvAddress(ciphertext.getAddress(), offset, offset + maxBytes);
             ciphertext.commit(Math.max(readBytes, 0));
-            boolean isOpen = decrypt(ciphertext, plaintext);
-            unreadCiphertext = buffers.saveRemainder(ciphertext);
-            return isOpen && readBytes >= 0;
+            return session.decryptRecords(ciphertext, plaintext) && readBytes >= 0;
         } finally {
             ciphertext.clear();
         }
@@ -78,6 +77,24 @@ final class TlsRecordLayer {
         buffers = newBuffers;
     }
 
+    /** Returns whether the sending key has encrypted as much as it may. */
+    boolean isKeyExhausted() {
+        return remainingKeyBytes <= 0;
+    }
+
+    /** Tells the peer that the stream ends here, unless the socket is in the middle of a record. */
+    void sendClosingAlert() throws IOException {
+        ByteQueue ciphertext = buffers.ciphertextOutput;
+        try {
+            if (unsentCiphertext == null) {
+                session.encryptClosingAlert(ciphertext);
+                send(ciphertext);
+            }
+        } finally {
+            ciphertext.clear();
+        }
+    }
+
     int getUnsentBytes() {
         return unsentCiphertext == null ? 0 : unsentCiphertext.getSize();
     }
@@ -87,39 +104,14 @@ final class TlsRecordLayer {
         buffers.releaseQueue(unsentCiphertext);
         unreadCiphertext = null;
         unsentCiphertext = null;
-        ReferenceCountUtil.release(engine);
-    }
-
-    /** Decrypts every complete record. Returns false if the peer closed the TLS session. */
-    private boolean decrypt(ByteQueue ciphertext, ByteQueue plaintext) throws SSLException {
-        while (!ciphertext.isEmpty()) {
-            SSLEngineResult result = engine.unwrap(ciphertext.getReadView(), plaintext.getWriteView(MAX_RECORD_BYTES));
-            ciphertext.consume(result.bytesConsumed());
-            plaintext.commit(result.bytesProduced());
-            if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
-                return false;
-            }
-            if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {
-                if (result.getStatus() != SSLEngineResult.Status.BUFFER_UNDERFLOW
-                        || ciphertext.getSize() > MAX_RECORD_BYTES) {
-                    throw new SSLException("cannot decrypt a record: status=" + result.getStatus());
-                }
-                break;
-            }
-        }
-        return true;
+        session.release();
     }
 
     private void encrypt(ByteQueue plaintext, ByteQueue ciphertext) throws SSLException {
         while (!plaintext.isEmpty() && ciphertext.getSize() < TRANSFER_BYTES) {
-            SSLEngineResult result =
-                    engine.wrap(plaintext.getReadView(), ciphertext.getWriteView(2 * MAX_RECORD_BYTES));
-            if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {
-                throw new SSLException("cannot encrypt a record: status=" + result.getStatus());
-            }
-            plaintext.consume(result.bytesConsumed());
-            ciphertext.commit(result.bytesProduced());
+            session.encryptRecord(plaintext, ciphertext);
         }
+        remainingKeyBytes -= ciphertext.getSize();
     }
 
     private boolean send(ByteQueue ciphertext) throws IOException {

@@ -20,8 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -112,6 +115,55 @@ class EpollNetworkTest {
         assertThat(successor.links.getFirst().getAttachment()).isEqualTo("attachment");
         assertThat(successor.links.getFirst().getPeer()).isEqualTo(GATEWAY);
         assertThat(client.frames).containsExactly(new byte[] {9});
+    }
+
+    @Test
+    void endsALinkBeforeItsKeyIsExhaustedAndLosesNoFlushedFrame() {
+        listen(OPERATOR, LinkKind.INTERNAL);
+        var network = (EpollNetwork) createNetwork(AUTHORITY.issueCredentials(GATEWAY));
+        network.maxKeyBytes = 20_000;
+        Link link = network.connect(address, LinkKind.INTERNAL, client);
+        pollUntil(() -> link.isOpen() && !server.links.isEmpty());
+        int sentCount = 0;
+        for (; link.isOpen() && sentCount < 100; sentCount++) {
+            send(link, new byte[1000]);
+            link.flush();
+        }
+        pollUntil(() -> !server.closeReasons.isEmpty());
+
+        assertThat(server.frames).hasSize(sentCount).hasSizeBetween(10, 20);
+        assertThat(client.closeReasons).containsExactly("the link must reconnect for new TLS keys");
+    }
+
+    @Test
+    void followsAKeyUpdateOfTheJdkAndEndsWithAnAlert() throws Exception {
+        listen(GATEWAY, LinkKind.CLIENT);
+        server.onFrame = () -> {
+            send(server.links.getFirst(), new byte[] {9});
+            server.links.getFirst().flush();
+        };
+        try (var plainSocket = new Socket(address.getAddress(), address.getPort())) {
+            plainSocket.setSoTimeout(30_000);
+            var socket = (SSLSocket)
+                    createJdkSocketFactory().createSocket(plainSocket, "localhost", address.getPort(), true);
+            var exchange = new FutureTask<>(() -> {
+                for (int round = 0; round < 3; round++) {
+                    // After the first call this sends a KeyUpdate that requests one in return.
+                    socket.startHandshake();
+                    socket.getOutputStream().write(new byte[] {1, 0, 0, 0, 5});
+                    assertThat(socket.getInputStream().readNBytes(5)).containsExactly(1, 0, 0, 0, 9);
+                }
+                return true;
+            });
+            Thread.ofVirtual().start(exchange);
+            pollUntil(exchange::isDone);
+            exchange.get();
+            server.links.getFirst().close();
+            pollUntil(() -> !server.closeReasons.isEmpty());
+
+            // A record header, two bytes of alert, the content type and the authentication tag.
+            assertThat(plainSocket.getInputStream().readAllBytes()).hasSize(5 + 2 + 1 + 16);
+        }
     }
 
     @Test
@@ -266,13 +318,7 @@ class EpollNetworkTest {
             send(server.links.getFirst(), new byte[] {9});
             server.links.getFirst().flush();
         };
-        var context = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(
-                        new ByteArrayInputStream(AUTHORITY.root().certificate().getBytes(StandardCharsets.US_ASCII)))
-                .build();
-        try (Socket socket =
-                context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+        try (Socket socket = createJdkSocketFactory().createSocket(address.getAddress(), address.getPort())) {
             socket.setSoTimeout(10_000);
             Thread.ofVirtual().start(() -> writeBytewise(socket, new byte[] {2, 0, 0, 0, 5, 6}));
             CompletableFuture<byte[]> reply = readAsync(socket, 5);
@@ -346,6 +392,15 @@ class EpollNetworkTest {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    private static SSLSocketFactory createJdkSocketFactory() throws IOException {
+        var authority = new ByteArrayInputStream(AUTHORITY.root().certificate().getBytes(StandardCharsets.US_ASCII));
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority)
+                .build();
+        return context.context().getSocketFactory();
     }
 
     private static void writeBytewise(Socket socket, byte[] bytes) {
