@@ -19,6 +19,7 @@
     <module>core/storage</module>
     <module>servers/registry</module>
     <module>servers/operator</module>
+    <module>servers/archive</module>
     <module>servers/gateway</module>
     <module>servers/webapi</module>
     <module>servers/console</module>

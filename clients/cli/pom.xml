@@ -8,6 +8,7 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-registry</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-operator</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-archive</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-gateway</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-webapi</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-launcher</artifactId><version>${project.version}</version></dependency>

@@ -186,4 +186,8 @@
     <field name="isPruned" id="2" type="Flag"/>
     <data name="entries" id="3" type="LongBytes"/>
   </sbe:message>
+  <!-- From an archive to each operator, periodically: it holds the log durably through archivedPosition. -->
+  <sbe:message name="ArchiveReport" id="219" sinceVersion="2">
+    <field name="archivedPosition" id="1" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

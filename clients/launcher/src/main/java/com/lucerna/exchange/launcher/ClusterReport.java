@@ -13,8 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The state of every server of a deployment at one moment. {@code statuses} omits those that did not answer. */
 public record ClusterReport(LocalCluster cluster, List<Node> nodes, Map<Node, JsonNode> statuses) {
-    private static final List<String> SUMMARY_KEYS =
-            List.of("term", "epoch", "verifiedPosition", "generation", "sessionCount", "latestEpoch");
+    private static final List<String> SUMMARY_KEYS = List.of(
+            "term", "epoch", "verifiedPosition", "archivedPosition", "generation", "sessionCount", "latestEpoch");
 
     public static ClusterReport collect(LocalCluster cluster, Duration timeout) {
         List<Node> nodes = cluster.listNodes();

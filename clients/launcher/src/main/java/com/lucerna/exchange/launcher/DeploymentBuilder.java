@@ -4,6 +4,7 @@ import static com.lucerna.exchange.config.Deployment.ADMINISTRATOR_NAME;
 import static com.lucerna.exchange.config.Deployment.REGISTRY_NAME;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
@@ -82,7 +83,7 @@ public final class DeploymentBuilder {
         ClusterConfig newest =
                 deployment.loadCluster(deployment.listGenerations().getLast());
         int electionTimeoutMs = deployment.loadCluster(sourceGeneration).electionTimeoutMs();
-        PrimitiveIterator.OfInt ports = countFrom(newest.operators().getLast().statusPort() + 1);
+        PrimitiveIterator.OfInt ports = countFrom(findUnusedPort(deployment));
         List<SigningKey> keys = generateKeys(hosts.size());
         ClusterConfig cluster = checkInput(() -> new ClusterConfig(
                 Deployment.FORMAT_VERSION,
@@ -95,6 +96,32 @@ public final class DeploymentBuilder {
                 PemCertificate.load(deployment.getAuthorityCertificateFile(), deployment.getAuthorityKeyFile()));
         writeCluster(deployment, authority, cluster, keys);
         return cluster;
+    }
+
+    /** Adds an archive on {@code host}, with a certificate and unused ports, and returns its id. */
+    public static int addArchive(Deployment deployment, String host) {
+        List<Integer> archiveIds = deployment.listArchiveIds();
+        int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
+        int port = findUnusedPort(deployment);
+        ArchiveConfig archive = checkInput(() -> new ArchiveConfig(Deployment.FORMAT_VERSION, host, port, port + 1));
+        writeCertificate(
+                deployment,
+                CertificateAuthority.load(deployment),
+                Deployment.getArchiveName(archiveId),
+                new PeerIdentity(Role.ARCHIVE, 0, archiveId),
+                List.of());
+        deployment.saveArchive(archiveId, archive);
+        return archiveId;
+    }
+
+    /** Returns the port after those of the newest cluster and of every archive. */
+    private static int findUnusedPort(Deployment deployment) {
+        ClusterConfig newest =
+                deployment.loadCluster(deployment.listGenerations().getLast());
+        return 1
+                + deployment.listArchiveIds().stream()
+                        .mapToInt(id -> deployment.loadArchive(id).statusPort())
+                        .reduce(newest.operators().getLast().statusPort(), Math::max);
     }
 
     private static void writeSharedKeys(Deployment deployment, CertificateAuthority authority, SigningKey adminKey) {

@@ -176,7 +176,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<Node> listNodes() {
-        return Stream.of(List.of(Node.REGISTRY), listOperators(), Node.listGateways(deployment))
+        return Stream.of(
+                        List.of(Node.REGISTRY),
+                        listOperators(),
+                        Node.listGateways(deployment),
+                        Node.listArchives(deployment))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher;
 
+import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -11,11 +12,12 @@ import java.util.stream.IntStream;
 public record Node(Kind kind, int generation, int id) {
     public static final Node REGISTRY = new Node(Kind.REGISTRY, 0, 0);
 
-    /** The three servers. */
+    /** The kinds of server. */
     public enum Kind {
         REGISTRY,
         OPERATOR,
-        GATEWAY
+        GATEWAY,
+        ARCHIVE
     }
 
     public static Node ofOperator(int generation, int operatorId) {
@@ -24,6 +26,14 @@ public record Node(Kind kind, int generation, int id) {
 
     public static Node ofGateway(int gatewayIndex) {
         return new Node(Kind.GATEWAY, 0, gatewayIndex);
+    }
+
+    public static Node ofArchive(int archiveId) {
+        return new Node(Kind.ARCHIVE, 0, archiveId);
+    }
+
+    public static List<Node> listArchives(Deployment deployment) {
+        return deployment.listArchiveIds().stream().map(Node::ofArchive).toList();
     }
 
     public static List<Node> listOperators(Deployment deployment, int generation) {
@@ -43,6 +53,7 @@ public record Node(Kind kind, int generation, int id) {
             case REGISTRY -> Deployment.REGISTRY_NAME;
             case OPERATOR -> Deployment.getOperatorName(generation, id);
             case GATEWAY -> Deployment.getGatewayName(id);
+            case ARCHIVE -> Deployment.getArchiveName(id);
         };
     }
 
@@ -53,6 +64,7 @@ public record Node(Kind kind, int generation, int id) {
             case REGISTRY -> List.of("registry", "--dir", directory);
             case OPERATOR -> List.of("operator", "--dir", directory, "--generation", "" + generation, "--id", "" + id);
             case GATEWAY -> List.of("gateway", "--dir", directory, "--id", "" + id);
+            case ARCHIVE -> List.of("archive", "--dir", directory, "--id", "" + id);
         };
     }
 
@@ -65,6 +77,10 @@ public record Node(Kind kind, int generation, int id) {
             case GATEWAY ->
                 InetSocketAddress.createUnresolved(
                         exchange.getGateway(id).host(), exchange.getGateway(id).statusPort());
+            case ARCHIVE -> {
+                ArchiveConfig archive = deployment.loadArchive(id);
+                yield InetSocketAddress.createUnresolved(archive.host(), archive.statusPort());
+            }
             case OPERATOR -> {
                 OperatorConfig operator = deployment.loadCluster(generation).getOperator(id);
                 yield InetSocketAddress.createUnresolved(operator.host(), operator.statusPort());

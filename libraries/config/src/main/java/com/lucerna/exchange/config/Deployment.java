@@ -18,8 +18,9 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
 
     private static final String EXCHANGE_FILE_NAME = "lucerna.toml";
     private static final Pattern CLUSTER_FILE_NAME = Pattern.compile("cluster-([0-9]{1,9})\\.toml");
+    private static final Pattern ARCHIVE_FILE_NAME = Pattern.compile("archive-(0|[1-9][0-9]{0,8})\\.toml");
     private static final List<String> SETTINGS_TABLES =
-            List.of("operator", "log", "snapshot", "gateway", "registry", "web");
+            List.of("operator", "log", "snapshot", "gateway", "registry", "web", "archive");
 
     public static boolean isInitialized(Path directory) {
         return Files.exists(directory.resolve(EXCHANGE_FILE_NAME));
@@ -54,9 +55,25 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
 
     /** Returns the generations that have a cluster file, in ascending order. */
     public List<Integer> listGenerations() {
+        return listFileNumbers(CLUSTER_FILE_NAME);
+    }
+
+    public ArchiveConfig loadArchive(int archiveId) {
+        return TomlFiles.read(getArchiveFile(archiveId), ArchiveConfig.class);
+    }
+
+    public void saveArchive(int archiveId, ArchiveConfig archive) {
+        TomlFiles.write(getArchiveFile(archiveId), archive);
+    }
+
+    /** Returns the ids that have an archive file, in ascending order. */
+    public List<Integer> listArchiveIds() {
+        return listFileNumbers(ARCHIVE_FILE_NAME);
+    }
+
+    private List<Integer> listFileNumbers(Pattern fileName) {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.map(
-                            file -> CLUSTER_FILE_NAME.matcher(file.getFileName().toString()))
+            return files.map(file -> fileName.matcher(file.getFileName().toString()))
                     .filter(Matcher::matches)
                     .map(matcher -> Integer.valueOf(matcher.group(1)))
                     .sorted()
@@ -93,6 +110,14 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
 
     public static String getGatewayName(int gatewayIndex) {
         return "gateway-" + gatewayIndex;
+    }
+
+    public static String getArchiveName(int archiveId) {
+        return "archive-" + archiveId;
+    }
+
+    public Path getArchiveFile(int archiveId) {
+        return directory.resolve(getArchiveName(archiveId) + ".toml");
     }
 
     public Path getClusterFile(int generation) {

@@ -90,7 +90,8 @@ public final class DurableFiles {
         }
     }
 
-    private static void syncDirectory(Path directory) throws IOException {
+    /** Makes the creations, renames and deletions in {@code directory} durable. */
+    public static void syncDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory)) {
             channel.force(true);
         }

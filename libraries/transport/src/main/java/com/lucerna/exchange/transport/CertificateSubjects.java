@@ -9,7 +9,7 @@ import javax.security.auth.x500.X500Principal;
 /** Encodes an identity as the certificate subject {@code CN=<role>-<generation>-<id>}. */
 final class CertificateSubjects {
     private static final Pattern SUBJECT =
-            Pattern.compile("CN=(operator|gateway|registry|administrator)-([0-9]{1,9})-([0-9]{1,9})");
+            Pattern.compile("CN=(operator|gateway|registry|administrator|archive)-([0-9]{1,9})-([0-9]{1,9})");
 
     private CertificateSubjects() {}
 

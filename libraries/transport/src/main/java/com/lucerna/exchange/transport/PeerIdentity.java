@@ -4,7 +4,7 @@ package com.lucerna.exchange.transport;
  * The subject of a certificate.
  *
  * @param generation the cluster generation of an operator, otherwise 0
- * @param id the operator's or gateway's index in the configuration, otherwise 0
+ * @param id the operator's, gateway's or archive's index in the configuration, otherwise 0
  */
 public record PeerIdentity(Role role, int generation, int id) {
     /** The peer of a {@link LinkKind#CLIENT} link, as the gateway sees it. */
@@ -16,6 +16,7 @@ public record PeerIdentity(Role role, int generation, int id) {
         GATEWAY,
         REGISTRY,
         ADMINISTRATOR,
+        ARCHIVE,
         CLIENT
     }
 }

@@ -117,6 +117,11 @@ public final class OperatorNode {
         consensus.coordinator.requestAbort(announcementId);
     }
 
+    /** Keeps the log for an archive that has not connected yet. Call it before the agents start. */
+    public void expectArchive() {
+        consensus.candidates.getArchivePin().enablePin();
+    }
+
     /** Hands leadership to another operator before a planned stop. Any thread may call it. */
     public void giveUpLeadership() {
         consensus.giveUpLeadership();

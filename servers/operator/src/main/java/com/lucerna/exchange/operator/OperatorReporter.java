@@ -157,6 +157,7 @@ final class OperatorReporter {
         for (String fileName : consensus.snapshots.getStatus().damagedFiles()) {
             alarms.add("The snapshot file=" + fileName + " was damaged; check this operator's disk.");
         }
+        consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
         if (consensus.logSpace.isClosedToPins()) {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " until a checkpoint is signed.");
         }

@@ -28,6 +28,7 @@ final class ModuleDependencyTest {
             "client",
             "registry",
             "operator",
+            "archive",
             "gateway",
             "webapi",
             "launcher",

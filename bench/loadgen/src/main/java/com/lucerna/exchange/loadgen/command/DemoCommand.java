@@ -5,6 +5,8 @@ import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.plan.MarketPlan;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
@@ -80,8 +82,12 @@ public final class DemoCommand implements Subcommand, Runnable {
         PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
         try (WorkDirectory directory =
                 serverOptions.createDirectory("lucerna-demo-", WorkDirectory.Retention.NOTHING)) {
-            output.println("Starting 3 operators, " + topology.gatewayCount() + " gateways and the registry...");
+            output.println(
+                    "Starting 3 operators, " + topology.gatewayCount() + " gateways, the registry and an archive...");
             Testbed testbed = serverOptions.createServers(directory, workload, topology);
+            if (testbed.cluster().getDeployment().listArchiveIds().isEmpty()) {
+                DeploymentBuilder.addArchive(testbed.cluster().getDeployment(), DeploymentPlan.LOOPBACK);
+            }
             testbed.cluster().start();
             var run = new LocalRun(source, testbed, topology, directory, output::println);
             run.getController().setUpExchange(LISTINGS, RunPlan.MAX_PRICE_SOURCE_COUNT);

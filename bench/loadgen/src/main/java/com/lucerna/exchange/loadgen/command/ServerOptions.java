@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.command;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.run.LocalServers;
@@ -64,6 +65,9 @@ final class ServerOptions {
                     "Give busy threads CPUs of their own. Default: with 24 cores or more, from 100,000 messages/s.")
     private @Nullable Boolean isCpuPlacementEnabled;
 
+    @Option(names = "--archive", description = "Also run an archive, as the demo always does.")
+    private boolean hasArchive;
+
     WorkDirectory createDirectory(String prefix, WorkDirectory.Retention retention) {
         return new WorkDirectory(parentDirectory, prefix, retention);
     }
@@ -81,10 +85,14 @@ final class ServerOptions {
     /** Creates the servers, which {@code directory} ends, and starts none. */
     Testbed createServers(WorkDirectory directory, Workload workload, Topology topology) {
         String settings = settingsFile == null ? "" : WorkloadSource.readText(settingsFile);
-        return directory
+        Testbed testbed = directory
                 .addResource(new LocalServers(
                         directory.getDeploymentPath(), workload, topology, basePort, electionTimeoutMs, settings))
                 .getTestbed();
+        if (hasArchive) {
+            DeploymentBuilder.addArchive(testbed.cluster().getDeployment(), DeploymentPlan.LOOPBACK);
+        }
+        return testbed;
     }
 
     static int checkCount(String optionName, int count) {

@@ -4,6 +4,8 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.launcher.ClusterReport;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Option;
             ClusterCommand.Up.class,
             ClusterCommand.Status.class,
             ClusterCommand.RestartGateways.class,
+            ClusterCommand.AddArchive.class,
             ClusterCommand.Down.class
         })
 public final class ClusterCommand implements Subcommand {
@@ -77,6 +80,23 @@ public final class ClusterCommand implements Subcommand {
                 cluster.waitUntilReady(List.of(gateway));
                 System.out.println("Restarted " + gateway.getName() + ".");
             }
+        }
+    }
+
+    @Command(name = "add-archive", description = "Create the configuration and certificate of a further archive.")
+    static final class AddArchive implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Option(names = "--host", paramLabel = "HOST", description = "Default: ${DEFAULT-VALUE}.")
+        private String host = DeploymentPlan.LOOPBACK;
+
+        @Override
+        public void run() {
+            Deployment deployment = deploymentOption.loadDeployment();
+            int archiveId = DeploymentBuilder.addArchive(deployment, host);
+            System.out.println("Created " + deployment.getArchiveFile(archiveId)
+                    + ". Operators and gateways read it when they start.");
         }
     }
 

@@ -8,7 +8,9 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +32,15 @@ public final class InitCommand implements Subcommand, Runnable {
 
     @Option(names = "--registry", paramLabel = "HOST")
     private String registryHost = DeploymentPlan.LOOPBACK;
+
+    @Option(
+            names = "--archives",
+            split = ",",
+            arity = "0..1",
+            paramLabel = "HOST",
+            description =
+                    "One host for each archive of the history; none without a value. Default: the registry's host.")
+    private @Nullable List<String> archiveHosts;
 
     @Option(names = "--shards", paramLabel = "COUNT", description = "The client threads of each gateway.")
     private int shardCount = 1;
@@ -68,6 +79,8 @@ public final class InitCommand implements Subcommand, Runnable {
                 electionTimeoutMs,
                 hasFaucet);
         Deployment deployment = DeploymentBuilder.createDeployment(directory, plan);
+        Objects.requireNonNullElse(archiveHosts, List.of(registryHost))
+                .forEach(host -> DeploymentBuilder.addArchive(deployment, host));
         System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
     }
 }

@@ -94,6 +94,9 @@ final class OperatorServer {
                         new SplittableRandom(new SecureRandom().nextLong()),
                         engineDecorator,
                         metrics));
+        if (!deployment.listArchiveIds().isEmpty()) {
+            node.expectArchive();
+        }
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
         CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
     }

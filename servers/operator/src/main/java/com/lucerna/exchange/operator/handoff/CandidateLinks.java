@@ -5,19 +5,22 @@ import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.HandoffPlan;
 import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.sbe.ArchiveReportDecoder;
 import com.lucerna.exchange.protocol.sbe.CandidateReportDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
 import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
-/** Blue's side of the links from green's operators: their reports, their pins on the log, and the log export. */
+/** The links from green's operators and from archives: their reports, their pins on the log, and the log export. */
 public final class CandidateLinks extends FrameListener {
     private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ANNOUNCED_STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -38,6 +41,10 @@ public final class CandidateLinks extends FrameListener {
             lastStatusNs = nowNs - STATUS_INTERVAL_NS;
         }
 
+        boolean isArchive() {
+            return link.getPeer().role() == PeerIdentity.Role.ARCHIVE;
+        }
+
         void stopExport() {
             if (export != null) {
                 export.close();
@@ -55,6 +62,8 @@ public final class CandidateLinks extends FrameListener {
     private final SourceStatusEncoder statusEncoder = new SourceStatusEncoder();
     private final CandidateReportDecoder reportDecoder = new CandidateReportDecoder();
     private final ExportRequestDecoder requestDecoder = new ExportRequestDecoder();
+    private final ArchiveReportDecoder archiveReportDecoder = new ArchiveReportDecoder();
+    private final ArchivePin archivePin = new ArchivePin();
     private int activeSuccessor;
 
     public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, NanoClock clock) {
@@ -66,6 +75,8 @@ public final class CandidateLinks extends FrameListener {
 
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
     public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
+        ClusterState state = replica.getCommittedState();
+        archivePin.sampleState(state.getEpoch(), state.getPosition(), nowNs);
         int workCount = 0;
         for (int i = 0; i < candidates.size(); i++) {
             Candidate candidate = candidates.get(i);
@@ -89,15 +100,19 @@ public final class CandidateLinks extends FrameListener {
         return workCount;
     }
 
-    /** Returns whether a candidate still needs entries of {@code epoch} or earlier. */
+    /** Returns whether a candidate or an archive still needs entries of {@code epoch} or earlier. */
     public boolean isPinning(long epoch) {
         for (int i = 0; i < candidates.size(); i++) {
             CandidateProgress progress = candidates.get(i).progress;
-            if (!progress.isActive && progress.neededEpoch <= epoch) {
+            if (!candidates.get(i).isArchive() && !progress.isActive && progress.neededEpoch <= epoch) {
                 return true;
             }
         }
-        return false;
+        return archivePin.isPinning(epoch);
+    }
+
+    public ArchivePin getArchivePin() {
+        return archivePin;
     }
 
     /** Returns the most advanced report that declares the announced cluster ready for this very announcement. */
@@ -134,7 +149,14 @@ public final class CandidateLinks extends FrameListener {
             return;
         }
         candidate.lastHeardNs = clock.nanoTime();
+        if (frame.getTemplateId()
+                == (candidate.isArchive() ? CandidateReportDecoder.TEMPLATE_ID : ArchiveReportDecoder.TEMPLATE_ID)) {
+            throw frame.createUnexpectedError();
+        }
         switch (frame.getTemplateId()) {
+            case ArchiveReportDecoder.TEMPLATE_ID ->
+                archivePin.recordArchivedPosition(
+                        frame.decode(archiveReportDecoder).archivedPosition());
             case CandidateReportDecoder.TEMPLATE_ID -> {
                 candidate.progress.copyFrom(frame.decode(reportDecoder));
                 if (candidate.progress.isActive) {

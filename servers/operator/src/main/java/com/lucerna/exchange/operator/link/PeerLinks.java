@@ -22,7 +22,7 @@ public final class PeerLinks implements RaftTransport, LinkListener {
     private final FrameWriter writer = new FrameWriter();
     private final LinkListener candidateListener;
 
-    /** Creates the links; {@code candidateListener} gets the connections of operators of later generations. */
+    /** Creates the links; {@code candidateListener} gets the connections of archives and of later generations. */
     public PeerLinks(
             OperatorSpec spec,
             Network network,
@@ -133,8 +133,9 @@ public final class PeerLinks implements RaftTransport, LinkListener {
     }
 
     private boolean isCandidate(Link link) {
-        return link.getPeer().role() == PeerIdentity.Role.OPERATOR
-                && link.getPeer().generation() > spec.getGeneration();
+        PeerIdentity peer = link.getPeer();
+        return peer.role() == PeerIdentity.Role.ARCHIVE
+                || (peer.role() == PeerIdentity.Role.OPERATOR && peer.generation() > spec.getGeneration());
     }
 
     private boolean isDialingPeer(PeerIdentity peer) {

@@ -105,7 +105,9 @@ public final class SnapshotServer implements LinkListener {
 
     @Override
     public void onOpen(Link link) {
-        if (link.getPeer().role() != PeerIdentity.Role.OPERATOR || clients.size() >= MAX_CLIENTS) {
+        PeerIdentity.Role role = link.getPeer().role();
+        if ((role != PeerIdentity.Role.OPERATOR && role != PeerIdentity.Role.ARCHIVE)
+                || clients.size() >= MAX_CLIENTS) {
             LOGGER.warn("refusing a snapshot link: peer={} clientCount={}", link.getPeer(), clients.size());
             link.close();
             return;

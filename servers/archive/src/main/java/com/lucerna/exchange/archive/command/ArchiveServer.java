@@ -1,0 +1,139 @@
+package com.lucerna.exchange.archive.command;
+
+import com.lucerna.exchange.archive.ArchiveDirectory;
+import com.lucerna.exchange.archive.ArchiveSettings;
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.LogRange;
+import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.archive.snapshot.SnapshotCatalog;
+import com.lucerna.exchange.archive.snapshot.SnapshotCopier;
+import com.lucerna.exchange.archive.source.ClusterFinder;
+import com.lucerna.exchange.archive.source.LogCopier;
+import com.lucerna.exchange.config.ArchiveConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.TlsCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemNanoClock;
+
+/** Runs an archive's agents on threads, sockets and disks. It has no orderly stop: every start is a recovery. */
+final class ArchiveServer {
+    private static final long REGISTRY_INTERVAL_MS = 250;
+    private static final long MAX_LAG_MS = 15_000;
+    private static final long LOOP_BLOCK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final int archiveId;
+    private final ArchiveConfig config;
+    private final ArchivedLog log;
+    private final LogWriter writer;
+    private final SnapshotCatalog catalog;
+    private final ClusterFinder clusters;
+    private final AgentLoop logLoop = new AgentLoop("log-copier").setMaxBlockNs(LOOP_BLOCK_NS);
+    private final AgentLoop snapshotLoop = new AgentLoop("snapshot-copier").setMaxBlockNs(LOOP_BLOCK_NS);
+    private final LogCopier logCopier;
+    private final SnapshotCopier snapshotCopier;
+
+    @SuppressWarnings("UnusedVariable") // The lock ends when its channel is garbage collected.
+    private final Runnable releaseLock;
+
+    ArchiveServer(Deployment deployment, int archiveId) throws IOException {
+        this.archiveId = archiveId;
+        config = deployment.loadArchive(archiveId);
+        String name = Deployment.getArchiveName(archiveId);
+        ArchiveSettings settings = deployment.loadSettings("archive", ArchiveSettings.class, ArchiveSettings.DEFAULTS);
+        TlsCredentials credentials = TlsCredentials.load(deployment, name);
+        ArchiveDirectory directory = ArchiveDirectory.locateArchive(deployment, archiveId);
+        releaseLock = new DirectVolume(directory.root()).acquireLock();
+        directory.initializeDirectory(deployment.exchange().exchangeId());
+        log = new ArchivedLog(directory.getLogDirectory());
+        writer = new LogWriter(log, LogWriter.DEFAULT_SEGMENT_BYTES, createExecutor("log-sync"));
+        catalog = new SnapshotCatalog(directory.getSnapshotDirectory());
+        clusters = new ClusterFinder(deployment, HttpRegistry.createClient(deployment));
+        NanoClock clock = SystemNanoClock.INSTANCE;
+        logCopier = new LogCopier(log, writer, clusters, logLoop.createNetwork(credentials), clock, settings, () -> {});
+        snapshotCopier =
+                new SnapshotCopier(catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings);
+    }
+
+    private static java.util.concurrent.ScheduledExecutorService createExecutor(String threadName) {
+        return Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
+    }
+
+    /** Starts the agents and the status port, and returns the latter. */
+    TelemetryServer startAgents() {
+        var telemetry = new TelemetryServer(
+                new InetSocketAddress(config.host(), config.statusPort()),
+                createMetrics(),
+                () -> getLagMs() < MAX_LAG_MS,
+                () -> RegistryJson.MAPPER.writeValueAsString(getStatus()));
+        var _ = createExecutor("registry")
+                .scheduleWithFixedDelay(clusters::refreshClusters, 0, REGISTRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        logLoop.start(logCopier);
+        snapshotLoop.start(snapshotCopier);
+        return telemetry;
+    }
+
+    private Metrics createMetrics() {
+        var metrics = new Metrics();
+        metrics.registerGauge("archive_position", "Last durable input position", writer::getDurablePosition);
+        metrics.registerGauge("archive_lag_ms", "Age of the last archived entry", this::getLagMs);
+        metrics.registerGauge("archive_log_bytes", "Size of the compressed log", log::getSizeBytes);
+        metrics.registerGauge(
+                "archive_holes",
+                "Holes in the archived log",
+                () -> log.listHoles().size());
+        metrics.registerGauge(
+                "alarms", "Alarms listed in /status", () -> listAlarms().size());
+        return metrics;
+    }
+
+    private long getLagMs() {
+        return Math.max(0, System.currentTimeMillis() - log.getLastTimeMs());
+    }
+
+    private ArchiveStatus getStatus() {
+        return new ArchiveStatus(
+                ArchiveStatus.FORMAT_VERSION,
+                archiveId,
+                logCopier.findSourceName().orElse(null),
+                log.listRanges().stream()
+                        .mapToLong(LogRange::firstPosition)
+                        .findFirst()
+                        .orElse(0),
+                writer.getDurablePosition(),
+                getLagMs(),
+                log.getSizeBytes(),
+                catalog.listSnapshots().stream()
+                        .map(snapshot -> snapshot.getCheckpoint().epoch())
+                        .toList(),
+                log.listHoles(),
+                listAlarms());
+    }
+
+    private List<String> listAlarms() {
+        List<String> alarms = new ArrayList<>(catalog.listDefects());
+        snapshotCopier.findAlarm().ifPresent(alarms::add);
+        if (getLagMs() >= MAX_LAG_MS) {
+            alarms.add("The archive has no entry after position=" + log.getLastPosition() + " time="
+                    + Instant.ofEpochMilli(log.getLastTimeMs()));
+        }
+        for (LogRange hole : log.listHoles()) {
+            alarms.add("The archive has a hole from time=" + Instant.ofEpochMilli(hole.firstTimeMs()) + " to time="
+                    + Instant.ofEpochMilli(hole.lastTimeMs()));
+        }
+        return alarms;
+    }
+}

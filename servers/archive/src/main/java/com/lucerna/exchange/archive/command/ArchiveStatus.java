@@ -1,0 +1,27 @@
+package com.lucerna.exchange.archive.command;
+
+import com.lucerna.exchange.archive.log.LogRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of an archive's {@code /status}.
+ *
+ * @param source the operator that exports the log now
+ * @param archivedPosition the last input position that is durable here
+ * @param lagMs the wall clock less the log time of the last entry; an idle cluster logs an entry every 500 ms
+ * @param holes the missing positions between the first and the last entry
+ */
+public record ArchiveStatus(
+        int formatVersion,
+        int archiveId,
+        @Nullable String source,
+        long firstPosition,
+        long archivedPosition,
+        long lagMs,
+        long logBytes,
+        List<Long> snapshotEpochs,
+        List<LogRange> holes,
+        List<String> alarms) {
+    static final int FORMAT_VERSION = 1;
+}

@@ -1,0 +1,166 @@
+package com.lucerna.exchange.archive.log;
+
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.operator.state.LogEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that an archive holds: those in its segments, and the latest ones, which {@link LogWriter} has yet to
+ * write. Thread-safe; only the writer changes it.
+ */
+public final class ArchivedLog {
+    private final Path directory;
+
+    /** By first position. */
+    private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+
+    private final EntryRun unwrittenEntries = new EntryRun();
+    private volatile long lastPosition;
+    private volatile long lastTimeMs;
+    private volatile int truncationCount;
+
+    /** Lists the segments of {@code directory}. It changes no file. */
+    public ArchivedLog(Path directory) {
+        this.directory = directory;
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+                Segment.describeSealed(file).ifPresent(this::putSegment);
+            }
+            Segment.scanValidPrefix(directory.resolve(Segment.OPEN_NAME)).ifPresent(this::putSegment);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the archived log in directory=" + directory, e);
+        }
+        resetEnd();
+    }
+
+    /** Returns the position of the last entry, or 0. */
+    public long getLastPosition() {
+        return lastPosition;
+    }
+
+    public long getLastTimeMs() {
+        return lastTimeMs;
+    }
+
+    /** Returns a number that changes whenever entries are replaced, which invalidates every {@link LogCursor}. */
+    public int getTruncationCount() {
+        return truncationCount;
+    }
+
+    /** Returns the runs of consecutive entries in ascending order. A hole lies between each two. */
+    public synchronized List<LogRange> listRanges() {
+        List<LogRange> ranges = new ArrayList<>();
+        segments.values().forEach(segment -> addRange(ranges, segment.range()));
+        if (!unwrittenEntries.isEmpty()) {
+            LogEntry first = unwrittenEntries.getEntry(0);
+            addRange(ranges, new LogRange(first.getPosition(), first.getTimeMs(), lastPosition, lastTimeMs));
+        }
+        return ranges;
+    }
+
+    private static void addRange(List<LogRange> ranges, LogRange range) {
+        boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().lastPosition() + 1 == range.firstPosition();
+        ranges.add(isAdjacent ? ranges.removeLast().extendTo(range) : range);
+    }
+
+    /** Returns the missing positions between the ranges, with the log times of the entries around them. */
+    public List<LogRange> listHoles() {
+        List<LogRange> ranges = listRanges();
+        return IntStream.range(1, ranges.size())
+                .mapToObj(index -> new LogRange(
+                        ranges.get(index - 1).lastPosition() + 1,
+                        ranges.get(index - 1).lastTimeMs(),
+                        ranges.get(index).firstPosition() - 1,
+                        ranges.get(index).firstTimeMs()))
+                .toList();
+    }
+
+    public synchronized long getSizeBytes() {
+        return segments.values().stream().mapToLong(Segment::sizeBytes).sum();
+    }
+
+    /** Deletes the sealed segments that end before {@code position}, the oldest first. */
+    public void deleteSegmentsBefore(long position) {
+        for (Segment segment : listSegments()) {
+            if (segment.range().lastPosition() < position && segment.equals(segment.toSealed())) {
+                removeSegment(segment);
+                DurableFiles.deleteFile(segment.path());
+            }
+        }
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    synchronized @Nullable Segment findSegment(long position) {
+        Map.Entry<Long, Segment> floor = segments.floorEntry(position);
+        return floor != null && position <= floor.getValue().range().lastPosition() ? floor.getValue() : null;
+    }
+
+    synchronized List<Segment> listSegments() {
+        return List.copyOf(segments.values());
+    }
+
+    /** Replaces {@code target} with the unwritten entries from {@code position} on, and returns whether that is one. */
+    synchronized boolean copyUnwrittenEntries(long position, EntryRun target) {
+        target.clear();
+        for (LogEntry entry; (entry = unwrittenEntries.findEntry(position + target.getCount())) != null; ) {
+            target.addEntry(entry);
+        }
+        return !target.isEmpty();
+    }
+
+    /** Returns the length of all unwritten entries. */
+    synchronized int addUnwrittenEntry(LogEntry entry) {
+        unwrittenEntries.addEntry(entry);
+        lastTimeMs = entry.getTimeMs();
+        lastPosition = entry.getPosition();
+        return unwrittenEntries.getLength();
+    }
+
+    /** Records that {@code segment} now holds the unwritten entries. */
+    synchronized void markWritten(Segment segment) {
+        putSegment(segment);
+        unwrittenEntries.clear();
+    }
+
+    /** Holds the lock across the rename, so that no cursor opens a path that has just changed. */
+    synchronized void renameSegment(Path previousPath, Segment segment) throws IOException {
+        Files.move(previousPath, segment.path(), StandardCopyOption.ATOMIC_MOVE);
+        putSegment(segment);
+    }
+
+    synchronized void putSegment(Segment segment) {
+        segments.put(segment.range().firstPosition(), segment);
+    }
+
+    synchronized void removeSegment(Segment segment) {
+        segments.remove(segment.range().firstPosition());
+    }
+
+    synchronized void markTruncated() {
+        resetEnd();
+        truncationCount++;
+    }
+
+    private void resetEnd() {
+        LogRange last = segments.isEmpty()
+                ? new LogRange(0, 0, 0, 0)
+                : segments.lastEntry().getValue().range();
+        lastTimeMs = last.lastTimeMs();
+        lastPosition = last.lastPosition();
+    }
+}

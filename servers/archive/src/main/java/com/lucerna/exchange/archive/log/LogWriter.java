@@ -1,0 +1,186 @@
+package com.lucerna.exchange.archive.log;
+
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.operator.state.LogEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends to an {@link ArchivedLog}. One thread calls it. An I/O error is fatal, because a failed sync leaves the file's
+ * content unknown; the next start keeps the valid blocks.
+ */
+public final class LogWriter implements AutoCloseable {
+    public static final long DEFAULT_SEGMENT_BYTES = 64 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
+    private static final int MAX_BLOCK_BYTES = 1 << 20;
+
+    /** Retention deletes whole segments, so a slow log starts a new one by time too. */
+    private static final long MAX_SEGMENT_DURATION_MS = TimeUnit.HOURS.toMillis(1);
+
+    private final ArchivedLog log;
+    private final Path openPath;
+    private final long maxSegmentBytes;
+    private final Executor syncExecutor;
+    private final EntryRun blockEntries = new EntryRun();
+    private @Nullable SegmentFile file;
+    private @Nullable Segment openSegment;
+    private long firstUnwrittenPosition;
+    private CompletableFuture<?> sync = CompletableFuture.completedFuture(0);
+    private volatile long durablePosition;
+
+    /** Seals the segment that an earlier process left open. {@code syncExecutor} runs {@link #startSync}'s syncs. */
+    public LogWriter(ArchivedLog log, long maxSegmentBytes, Executor syncExecutor) throws IOException {
+        this.log = log;
+        this.maxSegmentBytes = maxSegmentBytes;
+        this.syncExecutor = syncExecutor;
+        openPath = log.getDirectory().resolve(Segment.OPEN_NAME);
+        openSegment = log.listSegments().stream()
+                .filter(segment -> segment.path().equals(openPath))
+                .findAny()
+                .orElse(null);
+        long validBytes = openSegment == null ? 0 : openSegment.sizeBytes();
+        if (Files.exists(openPath) && Files.size(openPath) > validBytes) {
+            LOGGER.warn(
+                    "file={} is invalid from fileOffset={}; its copy is file={}",
+                    openPath,
+                    validBytes,
+                    copyToAbandoned(openPath));
+        }
+        sealSegment();
+        durablePosition = log.getLastPosition();
+    }
+
+    /** Appends an entry with a higher position than the last. Skipped positions become a hole. */
+    public void appendEntry(LogEntry entry) throws IOException {
+        if (entry.getPosition() <= log.getLastPosition()) {
+            throw new IllegalArgumentException(
+                    "position=" + entry.getPosition() + " is not after lastPosition=" + log.getLastPosition());
+        }
+        if (entry.getPosition() > log.getLastPosition() + 1 || isSegmentFull(entry.getTimeMs())) {
+            sealSegment();
+        }
+        firstUnwrittenPosition = firstUnwrittenPosition == 0 ? entry.getPosition() : firstUnwrittenPosition;
+        if (log.addUnwrittenEntry(entry) >= MAX_BLOCK_BYTES) {
+            writeBlock();
+        }
+    }
+
+    /** Writes all entries and starts to make them durable, unless the last sync is still running. */
+    public void startSync() throws IOException {
+        if (sync.isDone() && durablePosition < log.getLastPosition()) {
+            sync.join();
+            writeBlock();
+            SegmentFile syncedFile = Objects.requireNonNull(file);
+            long position = log.getLastPosition();
+            sync = CompletableFuture.runAsync(() -> syncThrough(syncedFile, position), syncExecutor);
+        }
+    }
+
+    private void syncThrough(SegmentFile syncedFile, long position) {
+        try {
+            syncedFile.syncFile();
+            durablePosition = position;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot sync file=" + openPath, e);
+        }
+    }
+
+    /** Any thread may call it. */
+    public long getDurablePosition() {
+        return durablePosition;
+    }
+
+    /** Removes the entries from {@code position} on. Their segments stay in the subdirectory {@code abandoned}. */
+    public void truncateLog(long position) throws IOException {
+        sealSegment();
+        var keptEntries = new EntryRun();
+        for (Segment segment : log.listSegments().reversed()) {
+            if (segment.range().lastPosition() >= position) {
+                copyToAbandoned(segment.path());
+                log.removeSegment(segment);
+                // Under this name a start accepts any prefix of the file.
+                Files.move(segment.path(), openPath, StandardCopyOption.ATOMIC_MOVE);
+                DurableFiles.syncDirectory(log.getDirectory());
+                try (var truncated = new SegmentFile(openPath, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                    SegmentFile.Block block = truncated.findBlock(0, position);
+                    truncated.readEntries(block, keptEntries);
+                    truncated.truncateFile(block.fileOffset());
+                }
+            }
+        }
+        openSegment = Segment.scanValidPrefix(openPath).orElse(null);
+        sealSegment();
+        log.markTruncated();
+        for (int index = 0;
+                index < keptEntries.getCount() && keptEntries.getEntry(index).getPosition() < position;
+                index++) {
+            appendEntry(keptEntries.getEntry(index));
+        }
+        sealSegment();
+    }
+
+    private boolean isSegmentFull(long timeMs) {
+        return openSegment != null
+                && (openSegment.sizeBytes() >= maxSegmentBytes
+                        || timeMs - openSegment.range().firstTimeMs() >= MAX_SEGMENT_DURATION_MS);
+    }
+
+    private void writeBlock() throws IOException {
+        if (!log.copyUnwrittenEntries(firstUnwrittenPosition, blockEntries)) {
+            return;
+        }
+        if (file == null) {
+            Files.deleteIfExists(openPath);
+            file = new SegmentFile(openPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+            DurableFiles.syncDirectory(log.getDirectory());
+        }
+        SegmentFile.Block block = file.writeBlock(openSegment == null ? 0 : openSegment.sizeBytes(), blockEntries);
+        openSegment = Segment.extendSegment(openPath, openSegment, block);
+        log.markWritten(openSegment);
+        firstUnwrittenPosition = 0;
+    }
+
+    private void sealSegment() throws IOException {
+        sync.join();
+        writeBlock();
+        close();
+        if (openSegment != null) {
+            try (var sealed = new SegmentFile(openPath, StandardOpenOption.WRITE)) {
+                sealed.truncateFile(openSegment.sizeBytes());
+            }
+            log.renameSegment(openPath, openSegment.toSealed());
+            DurableFiles.syncDirectory(log.getDirectory());
+            openSegment = null;
+        }
+        durablePosition = log.getLastPosition();
+    }
+
+    private Path copyToAbandoned(Path source) throws IOException {
+        Path directory = Files.createDirectories(log.getDirectory().resolve("abandoned"));
+        return Files.copy(
+                source,
+                Files.createTempFile(directory, source.getFileName() + "-", ""),
+                StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    /** Closes the file and writes nothing more, as a crash would. */
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package com.lucerna.exchange.archive.snapshot;
+
+import com.lucerna.exchange.archive.log.DamagedArchiveException;
+import com.lucerna.exchange.config.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** The snapshots in an archive's directory, by input position. Thread-safe. */
+public final class SnapshotCatalog {
+    private final Path directory;
+    private final NavigableMap<Long, ArchivedSnapshot> snapshots = new ConcurrentSkipListMap<>();
+    private final List<String> defects = new CopyOnWriteArrayList<>();
+
+    /** Reads the headers. It changes no file. */
+    public SnapshotCatalog(Path directory) {
+        this.directory = directory;
+        try (Stream<Path> files = Files.list(directory)) {
+            files.filter(file -> file.toString().endsWith(ArchivedSnapshot.EXTENSION))
+                    .forEach(this::addFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list directory=" + directory, e);
+        }
+    }
+
+    /** Returns the snapshots, the oldest first. */
+    public List<ArchivedSnapshot> listSnapshots() {
+        return List.copyOf(snapshots.values());
+    }
+
+    /** Returns a description of each file that was found damaged. */
+    public List<String> listDefects() {
+        return List.copyOf(defects);
+    }
+
+    /** Stops listing a snapshot that failed to load. Its file stays. */
+    public void markDamaged(ArchivedSnapshot snapshot, DamagedArchiveException defect) {
+        snapshots.remove(snapshot.getPosition());
+        defects.add(String.valueOf(defect.getMessage()));
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    void addFile(Path file) {
+        try {
+            ArchivedSnapshot snapshot = ArchivedSnapshot.readHeader(file);
+            snapshots.put(snapshot.getPosition(), snapshot);
+        } catch (DamagedArchiveException e) {
+            defects.add(String.valueOf(e.getMessage()));
+        }
+    }
+
+    void deleteSnapshot(ArchivedSnapshot snapshot) {
+        snapshots.remove(snapshot.getPosition());
+        DurableFiles.deleteFile(snapshot.file());
+    }
+}

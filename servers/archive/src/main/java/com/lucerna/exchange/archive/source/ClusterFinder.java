@@ -1,0 +1,64 @@
+package com.lucerna.exchange.archive.source;
+
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.ClusterRecord;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The clusters and the latest checkpoint, from the registry and the cluster files. One thread refreshes it. */
+public final class ClusterFinder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFinder.class);
+
+    private final Deployment deployment;
+    private final Registry registry;
+    private List<ClusterRecord> records = List.of();
+    private volatile NavigableMap<Integer, ClusterDescription> clusters = new TreeMap<>();
+    private volatile @Nullable CheckpointCertificate latestCertificate;
+
+    public ClusterFinder(Deployment deployment, Registry registry) {
+        this.deployment = deployment;
+        this.registry = registry;
+    }
+
+    /** Blocks on the registry. A cluster file overrides the registered addresses. */
+    public void refreshClusters() {
+        try {
+            records = registry.getClusters().records();
+            latestCertificate = registry.findLatestCheckpoint().orElse(null);
+        } catch (RegistryException e) {
+            LOGGER.debug("keeping the last known clusters: {}", e.getMessage());
+        }
+        var found = new TreeMap<>(clusters);
+        records.forEach(record -> found.put(
+                record.announcement().cluster().generation(),
+                record.announcement().cluster()));
+        try {
+            for (int generation : deployment.listGenerations()) {
+                found.put(generation, DeploymentIdentities.describeCluster(deployment.loadCluster(generation)));
+            }
+        } catch (UserInputException | UncheckedIOException e) {
+            LOGGER.warn("cannot read the cluster files: {}", e.getMessage());
+        }
+        clusters = found;
+    }
+
+    public Collection<ClusterDescription> listClustersFrom(int generation) {
+        return clusters.tailMap(generation, true).values();
+    }
+
+    public @Nullable CheckpointCertificate getLatestCertificate() {
+        return latestCertificate;
+    }
+}

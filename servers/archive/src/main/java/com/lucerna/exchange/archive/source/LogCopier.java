@@ -1,0 +1,264 @@
+package com.lucerna.exchange.archive.source;
+
+import com.lucerna.exchange.archive.ArchiveSettings;
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.EntryRun;
+import com.lucerna.exchange.archive.log.LogCursor;
+import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/** Copies verified entries from one operator, preferably a follower, and tells every operator what is durable. */
+public final class LogCopier implements Agent {
+    private static final long SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** An empty archive has no history to keep whole, and retired clusters never answer. */
+    private static final long FIRST_START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Well above the interval of the operators' status frames. */
+    private static final long MAX_SOURCE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final int WINDOW_BYTES = 4 << 20;
+
+    private record SourceKey(int generation, ClusterMember member) {}
+
+    private final ArchivedLog log;
+    private final LogWriter writer;
+    private final ClusterFinder clusters;
+    private final Network network;
+    private final NanoClock clock;
+    private final long holeTimeoutNs;
+    private final Runnable wakeReader;
+    private final EntryMerger merger;
+    private final Map<SourceKey, LogSource> sources = new LinkedHashMap<>();
+    private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
+    private final EntryRun entries = new EntryRun();
+    private volatile @Nullable LogSource source;
+    private int lastGeneration;
+    private long streamId;
+    private long nextPosition;
+    private long receivedBytes;
+    private long grantedBytes;
+    private long lastProgressNs;
+    private long lastCurrentNs;
+    private long lastSourceNs;
+    private long nextSyncNs;
+
+    /** The highest position that any operator had verified at {@link #lastCurrentNs}. */
+    private long expectedPosition;
+
+    public LogCopier(
+            ArchivedLog log,
+            LogWriter writer,
+            ClusterFinder clusters,
+            Network network,
+            NanoClock clock,
+            ArchiveSettings settings,
+            Runnable wakeReader) {
+        this.log = log;
+        this.writer = writer;
+        this.clusters = clusters;
+        this.network = network;
+        this.clock = clock;
+        this.wakeReader = wakeReader;
+        holeTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.holeTimeoutMs());
+        merger = new EntryMerger(log, writer);
+        try (var cursor = new LogCursor(log)) {
+            LogEntry last = cursor.readEntry(log.getLastPosition());
+            lastGeneration = last == null ? 0 : last.getGeneration();
+        }
+        nextSyncNs = clock.nanoTime();
+        lastSourceNs = nextSyncNs;
+    }
+
+    /** Returns the name of the operator that exports now. Any thread may call it. */
+    public Optional<String> findSourceName() {
+        return Optional.ofNullable(source).map(LogSource::toString);
+    }
+
+    @Override
+    public int doWork() throws IOException {
+        int workCount = network.poll();
+        long nowNs = clock.nanoTime();
+        if (nowNs - nextSyncNs >= 0) {
+            nextSyncNs = nowNs + SYNC_INTERVAL_NS;
+            writer.startSync();
+            maintainSources(nowNs);
+        }
+        LogSource current = source;
+        if (current == null || !isUsable(current, nowNs)) {
+            switchSource(current, nowNs);
+        }
+        return workCount;
+    }
+
+    /** The cluster before the present one is told too, because it raises an alarm until its last entry is archived. */
+    private void maintainSources(long nowNs) {
+        Set<SourceKey> keys = new LinkedHashSet<>();
+        for (ClusterDescription cluster : clusters.listClustersFrom(lastGeneration - 1)) {
+            cluster.members().forEach(member -> keys.add(new SourceKey(cluster.generation(), member)));
+        }
+        keys.forEach(key -> sources.computeIfAbsent(
+                key, _ -> new LogSource(key.generation(), key.member(), clock, this::onEntries)));
+        sources.entrySet().removeIf(entry -> {
+            boolean isObsolete = !keys.contains(entry.getKey()) && entry.getValue().verifiedPosition == 0;
+            if (isObsolete) {
+                entry.getValue().closeLink();
+            }
+            return isObsolete;
+        });
+        for (LogSource each : sources.values()) {
+            each.maintainLink(network, nowNs);
+            boolean hasOtherHistory =
+                    each.verifiedTimeMs > log.getLastTimeMs() && each.verifiedPosition <= log.getLastPosition();
+            each.sendReport(each.verifiedPosition == 0 || hasOtherHistory ? 0 : merger.getArchivedPosition());
+        }
+    }
+
+    private boolean isUsable(LogSource current, long nowNs) {
+        lastSourceNs = nowNs;
+        long highestPosition = 0;
+        boolean hasCurrentFollower = false;
+        for (LogSource each : sources.values()) {
+            if (each.prunedPosition < nextPosition - 1 || each.equals(current)) {
+                highestPosition = Math.max(highestPosition, each.verifiedPosition);
+                hasCurrentFollower |=
+                        !each.isLeader && hasNewEntries(each) && each.verifiedPosition >= current.verifiedPosition;
+            }
+        }
+        if (current.verifiedPosition >= expectedPosition) {
+            expectedPosition = highestPosition;
+            lastCurrentNs = nowNs;
+        }
+        if (highestPosition < nextPosition) {
+            lastProgressNs = nowNs;
+        }
+        return current.verifiedPosition > 0
+                && nowNs - lastCurrentNs < MAX_SOURCE_LAG_NS
+                && nowNs - lastProgressNs < STALL_TIMEOUT_NS
+                && !(current.isLeader && hasCurrentFollower);
+    }
+
+    /** A later time at a position that the archive holds means that the cluster has replaced entries. */
+    private boolean hasNewEntries(LogSource candidate) {
+        return candidate.verifiedPosition > 0
+                && (candidate.verifiedTimeMs > log.getLastTimeMs()
+                        || (candidate.verifiedTimeMs == log.getLastTimeMs()
+                                && candidate.verifiedPosition > log.getLastPosition()));
+    }
+
+    private void switchSource(@Nullable LogSource previous, long nowNs) {
+        stopStream();
+        List<LogSource> candidates =
+                sources.values().stream().filter(this::hasNewEntries).toList();
+        LogSource best = candidates.stream()
+                .filter(each -> each.prunedPosition < merger.getStartPosition(each.verifiedPosition))
+                .min(Comparator.<LogSource, Boolean>comparing(each -> each.equals(previous))
+                        .thenComparing(each -> each.isLeader)
+                        .thenComparingInt(LogSource::getGeneration)
+                        .thenComparingLong(each -> -each.verifiedPosition))
+                .orElse(null);
+        if (best != null) {
+            startStream(best, nowNs);
+        } else if (candidates.isEmpty()) {
+            lastSourceNs = nowNs;
+        } else if (sources.values().stream()
+                        .allMatch(each -> each.verifiedPosition > 0 || each.getGeneration() < lastGeneration)
+                || nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs)) {
+            CheckpointCertificate certificate = clusters.getLatestCertificate();
+            merger.skipPrunedPosition(
+                    merger.getStartPosition(candidates.getFirst().verifiedPosition),
+                    certificate == null ? 0 : certificate.checkpoint().inputPosition());
+        }
+    }
+
+    private void startStream(LogSource selected, long nowNs) {
+        source = selected;
+        merger.startStream();
+        nextPosition = merger.getStartPosition(selected.verifiedPosition);
+        receivedBytes = 0;
+        grantedBytes = WINDOW_BYTES;
+        expectedPosition = 0;
+        lastProgressNs = nowNs;
+        selected.sendRequest(++streamId, nextPosition, grantedBytes);
+    }
+
+    private void stopStream() {
+        LogSource current = source;
+        if (current != null) {
+            current.sendRequest(++streamId, 0, 0);
+            source = null;
+        }
+    }
+
+    private void onEntries(LogSource sender, Frame frame) {
+        ExportedEntriesDecoder decoder = frame.decode(entriesDecoder);
+        if (!sender.equals(source) || decoder.streamId() != streamId) {
+            return;
+        }
+        try {
+            entries.setEntries(
+                    frame.getBuffer(), frame.getDataOffset(Integer.BYTES), frame.getDataLength(Integer.BYTES));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedFrameException("exported entries are invalid: " + e.getMessage());
+        }
+        if (!entries.isEmpty() && entries.getFirstPosition() != nextPosition) {
+            throw new MalformedFrameException("exported position=" + entries.getFirstPosition()
+                    + " is not the expected position=" + nextPosition);
+        }
+        if (!mergeEntries()) {
+            stopStream();
+        } else if (decoder.isPruned() == Flag.YES) {
+            sender.prunedPosition = nextPosition;
+            stopStream();
+        } else if (grantedBytes - receivedBytes < WINDOW_BYTES * 3L / 4) {
+            grantedBytes = receivedBytes + WINDOW_BYTES;
+            sender.sendRequest(streamId, nextPosition, grantedBytes);
+        }
+        lastProgressNs = clock.nanoTime();
+        wakeReader.run();
+    }
+
+    private boolean mergeEntries() {
+        try {
+            for (int index = 0; index < entries.getCount(); index++) {
+                LogEntry entry = entries.getEntry(index);
+                if (!merger.mergeEntry(entry)) {
+                    return false;
+                }
+                lastGeneration = entry.getGeneration();
+                receivedBytes += entry.getLength();
+                nextPosition++;
+            }
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot archive position=" + nextPosition, e);
+        }
+    }
+
+    @Override
+    public String roleName() {
+        return "log-copier";
+    }
+}

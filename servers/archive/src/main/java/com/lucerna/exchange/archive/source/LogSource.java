@@ -1,0 +1,108 @@
+package com.lucerna.exchange.archive.source;
+
+import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.OperatorLink;
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.sbe.ArchiveReportEncoder;
+import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
+import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.Network;
+import java.util.function.BiConsumer;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** The link to one operator's peer port, and what that operator can export. */
+final class LogSource implements OperatorLink.Handler {
+    private static final long LINK_TIMEOUT_MS = 5000;
+
+    private final int generation;
+    private final ClusterMember member;
+    private final OperatorLink connection;
+    private final BiConsumer<LogSource, Frame> entriesHandler;
+    private final FrameWriter writer = new FrameWriter();
+    private final SourceStatusDecoder statusDecoder = new SourceStatusDecoder();
+    private final ExportRequestEncoder requestEncoder = new ExportRequestEncoder();
+    private final ArchiveReportEncoder reportEncoder = new ArchiveReportEncoder();
+
+    /** 0 while the operator is unreachable or recovers. */
+    long verifiedPosition;
+
+    long verifiedTimeMs;
+    boolean isLeader;
+
+    /** The highest position that this operator has refused as pruned, or 0. */
+    long prunedPosition;
+
+    LogSource(int generation, ClusterMember member, NanoClock clock, BiConsumer<LogSource, Frame> entriesHandler) {
+        this.generation = generation;
+        this.member = member;
+        this.entriesHandler = entriesHandler;
+        connection = new OperatorLink(generation, member.id(), LINK_TIMEOUT_MS, clock, this);
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    void maintainLink(Network network, long nowNs) {
+        connection.closeIfSilent(nowNs);
+        connection.dialIfDue(network, member.host(), member.peerPort(), nowNs);
+    }
+
+    void closeLink() {
+        connection.closeLink();
+    }
+
+    void sendRequest(long streamId, long fromPosition, long byteLimit) {
+        sendMessage(writer.begin(requestEncoder)
+                .streamId(streamId)
+                .fromPosition(fromPosition)
+                .byteLimit(byteLimit));
+    }
+
+    void sendReport(long archivedPosition) {
+        sendMessage(writer.begin(reportEncoder).archivedPosition(archivedPosition));
+    }
+
+    private void sendMessage(MessageEncoderFlyweight encoder) {
+        Link link = connection.getOpenLink();
+        if (link != null) {
+            writer.send(link, encoder);
+            link.flush();
+        }
+    }
+
+    @Override
+    public void onOpened(int operatorId, Link link) {}
+
+    @Override
+    public void onFrame(int operatorId, Frame frame) {
+        switch (frame.getTemplateId()) {
+            case SourceStatusDecoder.TEMPLATE_ID -> {
+                SourceStatusDecoder status = frame.decode(statusDecoder);
+                verifiedPosition = status.verifiedPosition();
+                verifiedTimeMs = status.verifiedTimeMs();
+                isLeader = status.isLeader() == Flag.YES;
+            }
+            case ExportedEntriesDecoder.TEMPLATE_ID -> entriesHandler.accept(this, frame);
+            default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    @Override
+    public void onClosed(int operatorId) {
+        verifiedPosition = 0;
+        verifiedTimeMs = 0;
+        prunedPosition = 0;
+    }
+
+    @Override
+    public String toString() {
+        return Deployment.getOperatorName(generation, member.id());
+    }
+}

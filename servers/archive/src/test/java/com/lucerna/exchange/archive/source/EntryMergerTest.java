@@ -1,0 +1,64 @@
+package com.lucerna.exchange.archive.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.archive.log.TestEntries;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EntryMergerTest {
+    @TempDir
+    Path directory;
+
+    /** The archive holds 100 entries. The cluster holds 120, which differ from {@code forkPosition} on. */
+    @ParameterizedTest
+    @CsvSource({"101, 0", "100, 0", "99, 0", "57, 0", "29, 0", "1, 0", "40, 38", "40, 39", "101, 99"})
+    void replacesExactlyTheEntriesThatTheClusterReplaced(int forkPosition, long prunedPosition) throws IOException {
+        List<Long> expected = new ArrayList<>(Collections.nCopies(forkPosition - 1, 1L));
+        expected.addAll(Collections.nCopies(121 - forkPosition, 2L));
+        assertThat(followCluster(forkPosition, prunedPosition)).isEqualTo(expected);
+        assertThat(Files.exists(directory.resolve("abandoned"))).isEqualTo(forkPosition <= 100);
+    }
+
+    @Test
+    void continuesAfterTheCheckpointWhenTheClusterHasPruned() throws IOException {
+        List<Long> numbers = followCluster(101, 110);
+        assertThat(numbers.subList(0, 100)).containsOnly(1L);
+        assertThat(numbers.subList(100, 110)).containsOnly(0L);
+        assertThat(numbers.subList(110, 120)).containsOnly(2L);
+    }
+
+    private List<Long> followCluster(long forkPosition, long prunedPosition) throws IOException {
+        var log = new ArchivedLog(directory);
+        try (var writer = new LogWriter(log, 600, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, 100);
+            var merger = new EntryMerger(log, writer);
+            for (int streamCount = 0; log.getLastPosition() < 120; streamCount++) {
+                assertThat(streamCount).isLessThan(40);
+                merger.startStream();
+                long position = merger.getStartPosition(120);
+                if (position <= prunedPosition) {
+                    merger.skipPrunedPosition(position, prunedPosition);
+                    continue;
+                }
+                while (position <= 120
+                        && merger.mergeEntry(TestEntries.createEntry(position, position < forkPosition ? 1 : 2))) {
+                    position++;
+                }
+            }
+            writer.startSync();
+            assertThat(merger.getArchivedPosition()).isEqualTo(120);
+        }
+        return TestEntries.readHistoryNumbers(new ArchivedLog(directory));
+    }
+}

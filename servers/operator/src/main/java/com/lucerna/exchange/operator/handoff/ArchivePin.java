@@ -1,0 +1,74 @@
+package com.lucerna.exchange.operator.handoff;
+
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The part of the log that no archive holds yet. Archives report input positions and the log is pruned by epoch, so
+ * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
+ */
+public final class ArchivePin {
+    private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(15);
+    private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_SAMPLE_COUNT = 4096;
+
+    private record Sample(long epoch, long position, long timeNs) {}
+
+    /** The samples at or after the archived position, the oldest first. */
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+    private boolean isEnabled;
+    private long neededEpoch;
+    private long archivedPosition;
+
+    public void enablePin() {
+        isEnabled = true;
+    }
+
+    /** Notes the last committed position, and the epoch in progress after it. */
+    void sampleState(long epoch, long position, long nowNs) {
+        Sample last = samples.peekLast();
+        if (isEnabled
+                && (last == null || (position > last.position() && nowNs - last.timeNs() >= SAMPLE_INTERVAL_NS))) {
+            if (samples.size() == MAX_SAMPLE_COUNT) {
+                dropAlternateSamples();
+            }
+            samples.addLast(new Sample(epoch, position, nowNs));
+        }
+    }
+
+    /** Returns whether the archives still need entries of {@code epoch} or earlier. */
+    boolean isPinning(long epoch) {
+        return isEnabled && neededEpoch <= epoch;
+    }
+
+    private void dropAlternateSamples() {
+        for (int count = 0; count < MAX_SAMPLE_COUNT / 2; count++) {
+            samples.addLast(samples.removeFirst());
+            samples.removeFirst();
+        }
+    }
+
+    void recordArchivedPosition(long position) {
+        isEnabled = true;
+        archivedPosition = Math.max(archivedPosition, position);
+        while (!samples.isEmpty() && samples.getFirst().position() < position) {
+            neededEpoch = samples.removeFirst().epoch();
+        }
+    }
+
+    public Optional<String> findAlarm(long nowNs) {
+        for (Sample sample : samples) {
+            if (sample.position() > archivedPosition) {
+                long delayNs = nowNs - sample.timeNs();
+                return delayNs < ALARM_DELAY_NS
+                        ? Optional.empty()
+                        : Optional.of("No archive has stored position=" + sample.position() + " after delayS="
+                                + TimeUnit.NANOSECONDS.toSeconds(delayNs)
+                                + "; the history gets a hole if the log must be pruned first.");
+            }
+        }
+        return Optional.empty();
+    }
+}
