@@ -12,7 +12,7 @@ final class EntryHeader {
     }
 
     static EntryType decodeType(int header) {
-        return EntryType.fromCode(header >>> TYPE_SHIFT);
+        return MessageFields.decodeEntryType(header >>> TYPE_SHIFT);
     }
 
     static int decodeLength(int header) {

@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
-import com.lucerna.exchange.consensus.codec.Flag;
 import org.agrona.DirectBuffer;
 
 /** The follower's side of log replication (Raft §5.3). It acknowledges entries only once they are durable. */
@@ -72,7 +71,7 @@ final class FollowerReplication {
         boolean isStored = storeEntries(previousIndex, request.entryTerm(), buffer, entryOffset, endOffset);
         leaderDurableIndex = Math.max(leaderDurableIndex, request.durableIndex());
         state.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));
-        isReplyRequired |= request.isReplyRequired() == Flag.YES;
+        isReplyRequired |= MessageFields.decodeFlag(request.isReplyRequiredRaw());
         if (!isStored) {
             sendReply(AppendStatus.LOG_FULL);
         }
@@ -95,7 +94,7 @@ final class FollowerReplication {
     private void rejectRequest(AppendRequestDecoder request) {
         long previousIndex = request.previousIndex();
         long baseIndex = log.getBaseIndex();
-        if (previousIndex > baseIndex && request.isAtBase() == Flag.YES) {
+        if (previousIndex > baseIndex && MessageFields.decodeFlag(request.isAtBaseRaw())) {
             requireSnapshot(previousIndex);
         }
         AppendStatus status = previousIndex <= baseIndex ? AppendStatus.PRUNED : AppendStatus.MISMATCH;
@@ -118,14 +117,14 @@ final class FollowerReplication {
     private boolean storeEntries(long previousIndex, long entryTerm, DirectBuffer buffer, int offset, int endOffset) {
         for (long index = previousIndex + 1; offset < endOffset; index++) {
             if (endOffset - offset < EntryHeader.BYTES) {
-                throw new IllegalArgumentException("truncated entry header: remainingBytes=" + (endOffset - offset));
+                throw new MalformedMessageException("truncated entry header: remainingBytes=" + (endOffset - offset));
             }
             int header = buffer.getInt(offset, LITTLE_ENDIAN);
             int length = EntryHeader.decodeLength(header);
             EntryType type = EntryHeader.decodeType(header);
             offset += EntryHeader.BYTES;
             if (length > endOffset - offset || length > RaftLog.MAX_PAYLOAD_BYTES) {
-                throw new IllegalArgumentException(
+                throw new MalformedMessageException(
                         "malformed entry: length=" + length + " remainingBytes=" + (endOffset - offset));
             }
             if (!containsEntry(index, entryTerm)) {

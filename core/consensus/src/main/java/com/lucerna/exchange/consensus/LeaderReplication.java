@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
-import com.lucerna.exchange.consensus.codec.Flag;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -176,6 +175,7 @@ final class LeaderReplication {
     /** Handles a reply of the current term. */
     void onAppendReply(int nodeId, AppendReplyDecoder reply) {
         FollowerProgress follower = getFollower(nodeId);
+        AppendStatus status = MessageFields.decodeAppendStatus(reply.statusRaw());
         if (reply.streamId() != follower.streamId) {
             return;
         }
@@ -187,17 +187,17 @@ final class LeaderReplication {
             return;
         }
         follower.incarnation = reply.incarnation();
-        follower.isVoter |= reply.isRecovered() == Flag.YES;
+        follower.isVoter |= MessageFields.decodeFlag(reply.isRecoveredRaw());
         // Followers whose snapshots lie beyond this log cannot follow it, so check-quorum does not count them.
-        if (reply.status() != AppendStatus.PRUNED) {
+        if (status != AppendStatus.PRUNED) {
             follower.lastReplyNs = state.getNowNs();
         }
-        if (reply.status() == AppendStatus.MISMATCH) {
+        if (status == AppendStatus.MISMATCH) {
             probeAfter(follower, state.findLastIndexAtOrBelowTerm(reply.resumeIndex(), reply.resumeTerm()));
-        } else if (reply.status() == AppendStatus.PRUNED) {
+        } else if (status == AppendStatus.PRUNED) {
             probeAfter(follower, Math.clamp(reply.resumeIndex(), log.getBaseIndex(), log.getLastIndex()));
         } else {
-            onMatch(follower, reply);
+            onMatch(follower, reply, status);
         }
     }
 
@@ -210,16 +210,16 @@ final class LeaderReplication {
         }
     }
 
-    private void onMatch(FollowerProgress follower, AppendReplyDecoder reply) {
+    private void onMatch(FollowerProgress follower, AppendReplyDecoder reply, AppendStatus status) {
         long resumeIndex = reply.resumeIndex();
         if (resumeIndex > log.getLastIndex() || reply.durableMatchIndex() > resumeIndex) {
-            throw new IllegalArgumentException("follower matches beyond the log: nodeId=" + follower.nodeId
+            throw new MalformedMessageException("follower matches beyond the log: nodeId=" + follower.nodeId
                     + " resumeIndex=" + resumeIndex + " durableMatchIndex=" + reply.durableMatchIndex()
                     + " lastIndex=" + log.getLastIndex());
         }
         follower.matchIndex = Math.max(follower.matchIndex, reply.durableMatchIndex());
         follower.window.removeThrough(follower.matchIndex);
-        if (reply.status() == AppendStatus.LOG_FULL) {
+        if (status == AppendStatus.LOG_FULL) {
             follower.startProbing(resumeIndex + 1);
         } else if (follower.isProbing) {
             follower.isProbing = false;

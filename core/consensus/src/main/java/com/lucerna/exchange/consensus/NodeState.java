@@ -2,7 +2,10 @@ package com.lucerna.exchange.consensus;
 
 import org.agrona.concurrent.NanoClock;
 
-/** The term, vote, role, commit index and time that election, replication and recovery share. */
+/**
+ * The term, vote, role, commit index and time that election, replication and recovery share. A change that would break
+ * one of Raft's invariants throws {@link IllegalStateException} before it reaches the log.
+ */
 final class NodeState {
     private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 10;
     private static final int ELECTION_TIMEOUTS_PER_FAILOVER = 4;
@@ -25,6 +28,10 @@ final class NodeState {
     private int votedFor;
     private int leaderId = RaftNode.NO_NODE;
     private long commitIndex;
+
+    /** The last entry whose outputs a witness has reported as released. */
+    private LogPosition witnessedPosition = LogPosition.ZERO;
+
     private boolean isRecovered;
 
     private boolean isLeaderConnected;
@@ -154,6 +161,9 @@ final class NodeState {
     }
 
     private void saveTermAndVote(long newTerm, int newVotedFor) {
+        if (newTerm < term || (newTerm == term && votedFor != RaftNode.NO_NODE && newVotedFor != votedFor)) {
+            throw createViolation("the term or the vote goes back: newTerm=" + newTerm + " newVotedFor=" + newVotedFor);
+        }
         term = newTerm;
         votedFor = newVotedFor;
         log.saveTermAndVote(newTerm, newVotedFor);
@@ -170,6 +180,9 @@ final class NodeState {
 
     /** Records that {@code contactedLeaderId} leads the current term and is in contact with {@code voterMask}. */
     void recordLeaderContact(int contactedLeaderId, int voterMask) {
+        if (leaderId != RaftNode.NO_NODE && leaderId != contactedLeaderId) {
+            throw createViolation("two leaders in one term: leaderId=" + leaderId + " peerId=" + contactedLeaderId);
+        }
         setRole(contactedLeaderId == config.nodeId() ? RaftRole.LEADER : RaftRole.FOLLOWER, contactedLeaderId);
         isLeaderConnected = true;
         leaderContactNs = nowNs;
@@ -204,10 +217,14 @@ final class NodeState {
     }
 
     void advanceCommitIndex(long index) {
+        if (index > log.getLastIndex()) {
+            throw createViolation("the commit index passes the log: index=" + index);
+        }
         commitIndex = Math.max(commitIndex, index);
     }
 
     void truncateLog(long firstRemovedIndex) {
+        checkTruncation(firstRemovedIndex);
         log.truncateSuffix(firstRemovedIndex);
         boolean wasCommitted = firstRemovedIndex <= commitIndex;
         commitIndex = Math.min(commitIndex, firstRemovedIndex - 1);
@@ -215,7 +232,42 @@ final class NodeState {
     }
 
     void resetLog(long index, long entryTerm) {
+        if (index < commitIndex) {
+            throw createViolation("a log reset lowers the commit index: index=" + index);
+        }
         log.reset(index, entryTerm);
         commitIndex = index;
+    }
+
+    LogPosition getWitnessedPosition() {
+        return witnessedPosition;
+    }
+
+    void recordWitnessedPosition(LogPosition position) {
+        witnessedPosition = witnessedPosition.max(position);
+    }
+
+    /**
+     * A committed entry is lost only if a disk rolled back before any witness saw it. The recovery of that disk uses up
+     * a term without a leader, so the leader of the entry's term or of the next one never replaces it.
+     */
+    private void checkTruncation(long firstRemovedIndex) {
+        if (firstRemovedIndex > commitIndex) {
+            return;
+        }
+        long witnessedIndex = witnessedPosition.index();
+        boolean isWitnessed = firstRemovedIndex <= witnessedIndex
+                && witnessedIndex <= log.getLastIndex()
+                && log.getTerm(witnessedIndex) == witnessedPosition.term();
+        if (isWitnessed || term <= log.getTerm(commitIndex) + 1) {
+            throw createViolation("a committed entry is truncated: firstRemovedIndex=" + firstRemovedIndex
+                    + " witnessedIndex=" + witnessedIndex);
+        }
+    }
+
+    private IllegalStateException createViolation(String description) {
+        return new IllegalStateException(
+                "Raft invariant violated, " + description + " nodeId=" + config.nodeId() + " term=" + term
+                        + " votedFor=" + votedFor + " commitIndex=" + commitIndex + " lastIndex=" + log.getLastIndex());
     }
 }

@@ -3,7 +3,6 @@ package com.lucerna.exchange.consensus;
 import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
 import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
-import com.lucerna.exchange.consensus.codec.Flag;
 import com.lucerna.exchange.consensus.codec.MessageHeaderDecoder;
 import com.lucerna.exchange.consensus.codec.PreVoteReplyDecoder;
 import com.lucerna.exchange.consensus.codec.RecoveryReplyDecoder;
@@ -59,7 +58,7 @@ public final class RaftCore implements RaftNode {
         checkPeer(peerId);
         if (length < MessageHeaderDecoder.ENCODED_LENGTH
                 || header.wrap(buffer, offset).schemaId() != SCHEMA_ID) {
-            throw new IllegalArgumentException("not a Raft message: peerId=" + peerId + " length=" + length);
+            throw new MalformedMessageException("not a Raft message: peerId=" + peerId + " length=" + length);
         }
         state.updateTime();
         switch (header.templateId()) {
@@ -73,7 +72,7 @@ public final class RaftCore implements RaftNode {
             case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest(peerId, wrap(new VoteRequestDecoder(), length));
             case VoteReplyDecoder.TEMPLATE_ID -> {
                 var reply = wrap(new VoteReplyDecoder(), length);
-                if (isCurrentTerm(reply.term()) && reply.isGranted() == Flag.YES) {
+                if (isCurrentTerm(reply.term()) && MessageFields.decodeFlag(reply.isGrantedRaw())) {
                     election.onVoteGranted(peerId, reply.term());
                 }
             }
@@ -89,14 +88,14 @@ public final class RaftCore implements RaftNode {
                 recovery.onRequest(peerId, request.term(), request.nonce());
             }
             case RecoveryReplyDecoder.TEMPLATE_ID -> onRecoveryReply(peerId, wrap(new RecoveryReplyDecoder(), length));
-            default -> throw new IllegalArgumentException("unknown Raft message: templateId=" + header.templateId());
+            default -> throw new MalformedMessageException("unknown Raft message: templateId=" + header.templateId());
         }
     }
 
     private <D extends MessageDecoderFlyweight> D wrap(D decoder, int length) {
         int blockLength = header.blockLength();
         if (blockLength < decoder.sbeBlockLength() || length < header.encodedLength() + blockLength) {
-            throw new IllegalArgumentException("truncated Raft message: templateId=" + header.templateId()
+            throw new MalformedMessageException("truncated Raft message: templateId=" + header.templateId()
                     + " blockLength=" + blockLength + " length=" + length);
         }
         decoder.wrap(header.buffer(), header.offset() + header.encodedLength(), blockLength, header.version());
@@ -121,9 +120,6 @@ public final class RaftCore implements RaftNode {
             outbox.sendAppendReply(peerId, 0, AppendStatus.MISMATCH, 0, 0, 0);
             return;
         }
-        if (state.isLeader()) {
-            throw new IllegalStateException("two leaders in one term: term=" + state.getTerm() + " peerId=" + peerId);
-        }
         state.recordLeaderContact(peerId, request.activeVoterMask());
         election.onLeaderContact();
         follower.onAppendRequest(request, request.buffer(), request.limit(), endOffset);
@@ -131,7 +127,7 @@ public final class RaftCore implements RaftNode {
 
     private void onVoteRequest(int peerId, VoteRequestDecoder request) {
         var candidateLast = new LogPosition(request.lastTerm(), request.lastIndex());
-        if (request.isPreVote() == Flag.YES) {
+        if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
             election.onPreVoteRequest(peerId, request.term(), candidateLast);
         } else {
             state.observeTerm(request.term());
@@ -162,8 +158,8 @@ public final class RaftCore implements RaftNode {
                 peerId,
                 reply.term(),
                 reply.nonce(),
-                reply.status() != RecoveryStatus.ANSWERED,
-                reply.isIntact() == Flag.YES,
+                MessageFields.decodeRecoveryStatus(reply.statusRaw()) != RecoveryStatus.ANSWERED,
+                MessageFields.decodeFlag(reply.isIntactRaw()),
                 new LogPosition(reply.lastTerm(), reply.lastIndex()));
     }
 

@@ -22,7 +22,7 @@ public interface RaftNode {
     /**
      * Handles a message from an authenticated peer.
      *
-     * @throws IllegalArgumentException if it is malformed; the caller closes the link
+     * @throws MalformedMessageException if it is malformed; the caller closes the link
      */
     void onMessage(int peerId, DirectBuffer buffer, int offset, int length);
 

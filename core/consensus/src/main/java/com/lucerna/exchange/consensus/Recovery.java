@@ -33,9 +33,6 @@ final class Recovery {
     private LogPosition highestAnswer = LogPosition.ZERO;
     private LogPosition peerFloor = LogPosition.ZERO;
 
-    /** Released entries are committed, so this floor is never lowered. */
-    private LogPosition witnessFloor = LogPosition.ZERO;
-
     Recovery(NodeState state, Outbox outbox, EpochClock epochClock, RandomGenerator random) {
         this.state = state;
         this.outbox = outbox;
@@ -50,7 +47,9 @@ final class Recovery {
     }
 
     boolean canVoteFor(LogPosition candidateLast) {
-        return state.isRecovered() && candidateLast.isAtLeast(peerFloor) && candidateLast.isAtLeast(witnessFloor);
+        return state.isRecovered()
+                && candidateLast.isAtLeast(peerFloor)
+                && candidateLast.isAtLeast(state.getWitnessedPosition());
     }
 
     int poll() {
@@ -141,7 +140,7 @@ final class Recovery {
     }
 
     void onWitnessReport(int witnessId, long adoptedTerm, LogPosition watermark) {
-        witnessFloor = witnessFloor.max(watermark);
+        state.recordWitnessedPosition(watermark);
         if (phase == RecoveryState.QUERYING_WITNESSES && adoptedTerm >= recoveryTerm) {
             answeredWitnessIds.add(witnessId);
             advancePhase();

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.lucerna.exchange.consensus.codec.AppendRequestEncoder;
 import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
@@ -133,7 +133,7 @@ class ReplicationTest {
             request.putBytes(entriesOffset, entries);
             try {
                 cluster.getRaft(cluster.getPeer(leaderId, 1)).onMessage(leaderId, request, 0, request.capacity());
-            } catch (IllegalArgumentException _) {
+            } catch (MalformedMessageException _) {
                 rejectedCount++;
             }
         }
@@ -146,7 +146,7 @@ class ReplicationTest {
         var cluster = TestCluster.createRunning(3, 1);
         byte[] bytes = HexFormat.of().parseHex(hex);
 
-        assertThatIllegalArgumentException()
+        assertThatExceptionOfType(MalformedMessageException.class)
                 .isThrownBy(() -> cluster.getRaft(0).onMessage(1, new UnsafeBuffer(bytes), 0, bytes.length));
         cluster.commitEntries(1);
     }

@@ -34,7 +34,7 @@ public final class OperatorNode {
             (publicKey, message, signature) -> new VerifyingKey(publicKey).verifySignature(message, signature);
 
     private final Map<AgentRole, Agent> agents = new EnumMap<>(AgentRole.class);
-    private final ConsensusAgent consensus;
+    private final ConsensusParts consensus;
     private final OperatorReporter reporter;
 
     /** Creates the agents, and listens on the peer, order, feed and snapshot ports. */
@@ -55,20 +55,21 @@ public final class OperatorNode {
                 environment.networkFactory().apply(AgentRole.ORDER_PORT),
                 environment.getWaker(AgentRole.ORDER_PORT),
                 environment.getWaker(AgentRole.CONSENSUS));
-        consensus = new ConsensusAgent(spec, environment, orderNetwork, pipeline, snapshots, registry, isLogSpaceLow);
+        consensus = new ConsensusParts(spec, environment, orderNetwork, pipeline, snapshots, registry, isLogSpaceLow);
         var feed = new FeedAgent(
                 spec,
                 environment.networkFactory().apply(AgentRole.FEED),
                 environment.nanoClock(),
                 pipeline,
                 feedQueries,
-                consensus::getFeedStatus,
+                consensus.status::getFeedStatus,
                 environment.getWaker(AgentRole.ENGINE),
                 environment.metrics());
         reporter = new OperatorReporter(spec, environment, consensus, engine, feed);
-        consensus.startListening(reporter::updateReport);
+        var consensusAgent = new ConsensusAgent(consensus, environment.metrics());
+        consensusAgent.startListening(reporter::updateReport);
         feed.startListening();
-        agents.put(AgentRole.CONSENSUS, consensus);
+        agents.put(AgentRole.CONSENSUS, consensusAgent);
         agents.put(AgentRole.ORDER_PORT, orderNetwork.getAgent());
         agents.put(AgentRole.ENGINE, engine);
         agents.put(AgentRole.FEED, feed);
@@ -124,7 +125,7 @@ public final class OperatorNode {
 
     /** Hands leadership to another operator before a planned stop. Any thread may call it. */
     public void giveUpLeadership() {
-        consensus.giveUpLeadership();
+        consensus.electability.giveUpLeadership();
     }
 
     private record MemoryAgent(EngineAgent engine) implements Agent {

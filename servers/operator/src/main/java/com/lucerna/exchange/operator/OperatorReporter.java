@@ -25,7 +25,7 @@ final class OperatorReporter {
     private final OperatorSpec spec;
     private final RaftLog log;
     private final NanoClock clock;
-    private final ConsensusAgent consensus;
+    private final ConsensusParts consensus;
     private final RaftNode raft;
     private final Replica replica;
     private final EngineAgent engine;
@@ -38,7 +38,7 @@ final class OperatorReporter {
     OperatorReporter(
             OperatorSpec spec,
             OperatorEnvironment environment,
-            ConsensusAgent consensus,
+            ConsensusParts consensus,
             EngineAgent engine,
             FeedAgent feed) {
         this.spec = spec;
@@ -74,12 +74,12 @@ final class OperatorReporter {
                 OperatorReport.FORMAT_VERSION,
                 spec.getGeneration(),
                 spec.operatorId(),
-                consensus.getOrderStatus().role(),
+                consensus.status.getOrderStatus().role(),
                 replica.isActivated() && !replica.isRetired(),
                 raft.getTerm(),
                 replica.getCommittedState().getEpoch(),
                 replica.getVerifiedPosition(),
-                consensus.getOrderStatus().admission(),
+                consensus.status.getOrderStatus().admission(),
                 consensus.orderPort.getConnectedShardCount(),
                 consensus.logClock.getClockOffsetMs(),
                 describeLog(),
@@ -93,7 +93,7 @@ final class OperatorReporter {
         return new OperatorReport.Log(
                 raft.getLeaderId(),
                 raft.getRecoveryState(),
-                consensus.getElectionCount(),
+                consensus.raftEvents.getElectionCount(),
                 TimeUnit.NANOSECONDS.toMillis(raft.getElectionTimeoutNs()),
                 log.getBaseIndex(),
                 log.getLastIndex(),
@@ -145,7 +145,7 @@ final class OperatorReporter {
 
     private List<String> listAlarms() {
         List<String> alarms = new ArrayList<>();
-        if (consensus.isRecoveryUnconfirmed()) {
+        if (consensus.raftEvents.isRecoveryUnconfirmed()) {
             alarms.add("Recovery ended without every peer or gateway; a rollback of this disk could be undetected.");
         }
         if (consensus.restorer.getDivergenceCount() > 0) {

@@ -1,0 +1,125 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.RaftConfig;
+import com.lucerna.exchange.consensus.RaftCore;
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.execution.PrefetchHints;
+import com.lucerna.exchange.operator.handoff.CandidateLinks;
+import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
+import com.lucerna.exchange.operator.handoff.LogImporter;
+import com.lucerna.exchange.operator.link.PeerLinks;
+import com.lucerna.exchange.operator.replica.CatchUpPlanner;
+import com.lucerna.exchange.operator.replica.CommitWitnesses;
+import com.lucerna.exchange.operator.replica.OutputVerifier;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.replica.StateRestorer;
+import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.sequencer.LogClock;
+import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.sequencer.OrderPort;
+import com.lucerna.exchange.operator.sequencer.OutputReleaser;
+import com.lucerna.exchange.operator.sequencer.Sequencer;
+import com.lucerna.exchange.operator.service.RegistryFeed;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.OffloadedNetwork;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and connects the parts that the {@link ConsensusAgent} runs. Only that agent's thread may use them. */
+final class ConsensusParts {
+    final RaftNode raft;
+    final PeerLinks peers;
+    final Replica replica;
+    final OutputVerifier verifier;
+    final StateRestorer restorer;
+    final LogClock logClock;
+    final LogSpace logSpace;
+    final OrderPort orderPort;
+    final CandidateLinks candidates;
+    final HandoffCoordinator coordinator;
+    final @Nullable LogImporter importer;
+    final SnapshotService snapshots;
+    final Network network;
+    final OffloadedNetwork orderNetwork;
+    final NanoClock clock;
+    final RaftLog log;
+    final Pipeline pipeline;
+    final PrefetchHints.Writer hints;
+    final LogAppender appender;
+    final Sequencer sequencer;
+    final CommitWitnesses witnesses;
+    final CatchUpPlanner catchUp;
+    final OutputReleaser releaser;
+    final PeerProtocol peerProtocol;
+    final RaftEvents raftEvents;
+    final Electability electability;
+    final LogPruner pruner;
+    final StatusPublisher status;
+
+    ConsensusParts(
+            OperatorSpec spec,
+            OperatorEnvironment environment,
+            OffloadedNetwork orderNetwork,
+            Pipeline pipeline,
+            SnapshotService snapshots,
+            RegistryFeed registry,
+            AtomicBoolean isLogSpaceLow) {
+        this.orderNetwork = orderNetwork;
+        this.pipeline = pipeline;
+        this.snapshots = snapshots;
+        OperatorSettings settings = spec.settings();
+        network = environment.networkFactory().apply(AgentRole.CONSENSUS);
+        clock = environment.nanoClock();
+        log = environment.log();
+        hints = pipeline.getHints().new Writer(log);
+        logSpace = new LogSpace(environment.logFreeBytes(), environment.logBudgetBytes());
+        logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), environment.epochClock(), clock);
+        replica = new Replica(spec, log, pipeline, snapshots, environment.getWaker(AgentRole.ENGINE));
+        candidates = new CandidateLinks(spec, log, replica, clock);
+        peerProtocol = new PeerProtocol(spec, this);
+        raftEvents = new RaftEvents(spec, this);
+        peers = new PeerLinks(spec, network, clock, peerProtocol, candidates);
+        var raftConfig = new RaftConfig(
+                spec.operatorId(),
+                spec.getOperatorCount(),
+                Set.copyOf(spec.listShardIds()),
+                Duration.ofMillis(spec.cluster().electionTimeoutMs()));
+        raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, environment.epochClock(), environment.random());
+        verifier = new OutputVerifier(spec, raft, replica, peers);
+        restorer = new StateRestorer(
+                spec,
+                raft,
+                log,
+                replica,
+                snapshots,
+                () -> Engines.createEngine(
+                        spec.createGenesis(),
+                        OperatorNode.SIGNATURE_VERIFIER,
+                        spec.cluster().rulesVersion()),
+                environment.engineDecorator());
+        appender = new LogAppender(spec, raft, replica, environment.metrics());
+        coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
+        importer = spec.sourceCluster() == null
+                ? null
+                : new LogImporter(spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots);
+        sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
+        witnesses = new CommitWitnesses(raft, log, replica);
+        catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
+        orderPort = new OrderPort(spec, raft, sequencer, witnesses, coordinator::requestAbort, clock.nanoTime());
+        releaser = new OutputReleaser(
+                spec.getGeneration(), raft, replica, pipeline, orderPort, environment.getWaker(AgentRole.FEED));
+        electability = new Electability(spec, raft, replica, orderPort, clock.nanoTime());
+        pruner = new LogPruner(spec, this, isLogSpaceLow);
+        status = new StatusPublisher(spec, this);
+    }
+}

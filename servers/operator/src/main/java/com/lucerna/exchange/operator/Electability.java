@@ -1,0 +1,62 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.sequencer.OrderPort;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import java.util.concurrent.TimeUnit;
+
+/** An operator that would keep clients waiting while it loads, replays or reconnects leaves leadership to another. */
+final class Electability {
+    /** The time after a start within which running gateways reconnect. */
+    private static final long GATEWAY_RECONNECT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private final OperatorSpec spec;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final OrderPort orderPort;
+    private final long createdNs;
+    private volatile boolean isStopping;
+    private boolean isElectable = true;
+    private boolean isAwaitingGateways = true;
+
+    Electability(OperatorSpec spec, RaftNode raft, Replica replica, OrderPort orderPort, long nowNs) {
+        this.spec = spec;
+        this.raft = raft;
+        this.replica = replica;
+        this.orderPort = orderPort;
+        createdNs = nowNs;
+    }
+
+    void updateElectability() {
+        boolean isNowElectable = !isStopping
+                && !isAwaitingGateways
+                && replica.isLoaded()
+                && (raft.getRole() == RaftRole.LEADER || !isLagging());
+        if (isNowElectable != isElectable) {
+            isElectable = isNowElectable;
+            raft.setElectable(isElectable);
+        }
+    }
+
+    void checkGateways(long nowNs) {
+        isAwaitingGateways = isAwaitingGateways
+                && nowNs - createdNs < GATEWAY_RECONNECT_NS
+                && orderPort.getConnectedShardCount() < spec.listShardIds().size();
+    }
+
+    boolean isElectable() {
+        return isElectable;
+    }
+
+    boolean isLagging() {
+        return raft.getCommitIndex() - replica.getHashedIndex()
+                > spec.settings().pipelineSlotCount() / 4;
+    }
+
+    /** Hands leadership to another operator, for good. Any thread may call it. */
+    void giveUpLeadership() {
+        isStopping = true;
+    }
+}

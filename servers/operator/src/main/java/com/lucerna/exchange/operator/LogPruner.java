@@ -1,0 +1,39 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.service.SnapshotStatus;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Frees log space, and tells the snapshot agent when little is left. */
+final class LogPruner {
+    private final OperatorSpec spec;
+    private final ConsensusParts parts;
+    private final AtomicBoolean isLogSpaceLow;
+
+    LogPruner(OperatorSpec spec, ConsensusParts parts, AtomicBoolean isLogSpaceLow) {
+        this.spec = spec;
+        this.parts = parts;
+        this.isLogSpaceLow = isLogSpaceLow;
+    }
+
+    /** Prunes behind a checkpoint that a majority holds, except what a connected operator needs while space lasts. */
+    void pruneLog() {
+        isLogSpaceLow.set(parts.logSpace.isLow());
+        SnapshotStatus status = parts.snapshots.getStatus();
+        long index = Math.min(status.prunableIndex(), parts.replica.getVerifiedIndex());
+        if (!parts.logSpace.isClosedToPins()) {
+            if (parts.candidates.isPinning(status.certifiedEpoch())) {
+                return;
+            }
+            for (int peerId = 0;
+                    parts.raft.getRole() == RaftRole.LEADER && peerId < spec.getOperatorCount();
+                    peerId++) {
+                index = parts.peers.isConnected(peerId) ? Math.min(index, parts.raft.getMatchIndex(peerId)) : index;
+            }
+        }
+        if (index > parts.log.getBaseIndex()) {
+            parts.log.prunePrefix(index);
+        }
+    }
+}

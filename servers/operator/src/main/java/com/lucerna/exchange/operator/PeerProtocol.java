@@ -1,0 +1,104 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.MalformedMessageException;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.OperatorLink;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HashTieDecoder;
+import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
+import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
+import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
+import com.lucerna.exchange.transport.Link;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Dispatches the frames of the other operators, and sends them this operator's status. */
+final class PeerProtocol implements OperatorLink.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerProtocol.class);
+
+    private final OperatorSpec spec;
+    private final ConsensusParts parts;
+    private final OutputHashDecoder hashDecoder = new OutputHashDecoder();
+    private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
+    private final PeerStatusEncoder peerStatusEncoder = new PeerStatusEncoder();
+
+    PeerProtocol(OperatorSpec spec, ConsensusParts parts) {
+        this.spec = spec;
+        this.parts = parts;
+    }
+
+    void sendStatusToPeers() {
+        for (int peerId = 0; peerId < spec.getOperatorCount(); peerId++) {
+            sendPeerStatus(peerId);
+        }
+    }
+
+    private void sendPeerStatus(int peerId) {
+        parts.peers
+                .beginMessage(peerStatusEncoder)
+                .timeMs(parts.logClock.getWallTimeMs())
+                .position(parts.catchUp.getPosition())
+                .targetPosition(parts.catchUp.getTargetPosition(peerId))
+                .canLead(FrameWriter.toFlag(parts.electability.isElectable() && !parts.logSpace.isClosedToPins()));
+        parts.peers.sendMessage(peerId, peerStatusEncoder);
+    }
+
+    @Override
+    public void onOpened(int peerId, Link link) {
+        sendPeerStatus(peerId);
+        parts.verifier.resetPeer(peerId);
+        parts.catchUp.resetPeer(peerId);
+        parts.raft.onLinkOpened(peerId);
+    }
+
+    @Override
+    public void onFrame(int peerId, Frame frame) {
+        if (frame.getSchemaId() == RaftNode.SCHEMA_ID) {
+            deliverRaftMessage(peerId, frame);
+            return;
+        }
+        switch (frame.getTemplateId()) {
+            case OutputHashDecoder.TEMPLATE_ID -> parts.verifier.onOutputHash(peerId, frame.decode(hashDecoder));
+            case PeerStatusDecoder.TEMPLATE_ID -> applyPeerStatus(peerId, frame.decode(statusDecoder));
+            case HashTieDecoder.TEMPLATE_ID -> parts.verifier.onHashTie(peerId, frame.decode(new HashTieDecoder()));
+            default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
+        parts.logClock.recordPeerTime(peerId, status.timeMs());
+        if (parts.catchUp.applyPeerStatus(
+                peerId,
+                status.position(),
+                status.targetPosition(),
+                parts.sequencer.isAccepting(),
+                parts.clock.nanoTime())) {
+            LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
+            parts.coordinator.requestEpochEnd();
+        }
+        // A leader whose own disk is full would refuse orders that the others can still log.
+        if (status.canLead() == Flag.YES
+                && parts.logSpace.isClosedToNewOrders()
+                && parts.raft.canPropose()
+                && parts.raft.isVoter(peerId)) {
+            parts.raft.transferLeadership(peerId);
+        }
+    }
+
+    private void deliverRaftMessage(int peerId, Frame frame) {
+        try {
+            parts.raft.onMessage(peerId, frame.getBuffer(), frame.getOffset(), frame.getLength());
+        } catch (MalformedMessageException e) {
+            throw new MalformedFrameException("invalid Raft message: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void onClosed(int peerId) {
+        parts.raft.onLinkClosed(peerId);
+    }
+}

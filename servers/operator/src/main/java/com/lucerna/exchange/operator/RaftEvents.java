@@ -1,0 +1,64 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.consensus.RaftListener;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the events of Raft, and passes them to the parts that act on them. */
+final class RaftEvents implements RaftListener {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftEvents.class);
+
+    private final OperatorSpec spec;
+    private final ConsensusParts parts;
+    private long electionCount;
+    private boolean isRecoveryUnconfirmed;
+
+    RaftEvents(OperatorSpec spec, ConsensusParts parts) {
+        this.spec = spec;
+        this.parts = parts;
+    }
+
+    long getElectionCount() {
+        return electionCount;
+    }
+
+    boolean isRecoveryUnconfirmed() {
+        return isRecoveryUnconfirmed;
+    }
+
+    @Override
+    public void onRoleChange(RaftRole role, long term, int leaderId) {
+        if (leaderId != RaftNode.NO_NODE) {
+            electionCount++;
+            LOG.info("Operator id={} leads generation={} in term={}", leaderId, spec.getGeneration(), term);
+        }
+    }
+
+    @Override
+    public void onWitnessQuery(long term) {
+        parts.orderPort.queryWitnesses(term);
+    }
+
+    @Override
+    public void onRecovered(boolean isUnconfirmed) {
+        isRecoveryUnconfirmed = isUnconfirmed;
+        if (isUnconfirmed) {
+            LOG.warn("Recovered with a majority only; a rollback of this disk could be undetected");
+        } else {
+            LOG.info("Recovered; this operator votes again");
+        }
+    }
+
+    @Override
+    public void onLogTruncated(long firstRemovedIndex, boolean wasCommitted) {
+        if (parts.replica.getSubmittedIndex() >= firstRemovedIndex) {
+            parts.restorer.requestRestore(
+                    0,
+                    "the executed entries from index=" + firstRemovedIndex + " were replaced, with wasCommitted="
+                            + wasCommitted);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package com.lucerna.exchange.operator;
+
+import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+
+/** Derives the role and the admission that this operator reports to the gateways. */
+final class StatusPublisher {
+    private final OperatorSpec spec;
+    private final ConsensusParts parts;
+    private ServingStatus orderStatus;
+    private volatile ServingStatus feedStatus;
+
+    StatusPublisher(OperatorSpec spec, ConsensusParts parts) {
+        this.spec = spec;
+        this.parts = parts;
+        orderStatus = ServingStatus.createInitial(spec.getGeneration());
+        feedStatus = orderStatus;
+    }
+
+    void publishStatus(long nowNs) {
+        parts.appender.updateProjection(nowNs);
+        parts.sequencer.updateAcceptance();
+        ClusterState state = parts.replica.getCommittedState();
+        int nextGeneration = parts.replica.isRetired() || state.getPhase().isPending()
+                ? state.getPlan().generation()
+                : 0;
+        orderStatus = orderStatus.withValues(
+                parts.raft.getTerm(),
+                getRole(),
+                parts.sequencer.getAdmission(nowNs),
+                parts.logSpace.isClosedToNewOrders(),
+                nextGeneration > spec.getGeneration() ? nextGeneration : 0);
+        parts.orderPort.publishStatus(orderStatus, parts.replica.getVerifiedPosition(), nowNs);
+    }
+
+    private OperatorRole getRole() {
+        if (parts.sequencer.isAccepting()) {
+            return OperatorRole.LEADER;
+        }
+        if (parts.replica.isRetired()) {
+            return OperatorRole.RETIRED;
+        }
+        if (!parts.raft.isRecovered() || !parts.replica.isLoaded()) {
+            return OperatorRole.RECOVERING;
+        }
+        if (!parts.replica.isActivated()) {
+            return OperatorRole.STANDBY;
+        }
+        return parts.replica.hasVerifiedSinceLoad() && !parts.electability.isLagging()
+                ? OperatorRole.FOLLOWER
+                : OperatorRole.RECOVERING;
+    }
+
+    /** Passes the order port's status to the feed agent, and returns whether it has changed. */
+    boolean updateFeedStatus() {
+        if (orderStatus.isSameAs(feedStatus)) {
+            return false;
+        }
+        feedStatus = orderStatus;
+        return true;
+    }
+
+    ServingStatus getOrderStatus() {
+        return orderStatus;
+    }
+
+    /** Returns the status that the feed agent reports. Any thread may call it. */
+    ServingStatus getFeedStatus() {
+        return feedStatus;
+    }
+}
