@@ -3,6 +3,9 @@ package com.lucerna.exchange.gateway;
 import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.Objects.requireNonNull;
 
+import com.lucerna.exchange.gateway.feed.FeedRelay;
+import com.lucerna.exchange.gateway.feed.RelayNetwork;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.MessageVersions;
@@ -32,6 +35,7 @@ final class ClientListener implements LinkListener {
             OutcomeTracker outcomes,
             ReadService reads,
             SubscriptionService subscriptions,
+            FeedRelay relay,
             Consumer<ClientConnection> releaseConnection) {}
 
     /** The attachment of a link on its way to another shard: a copy of its authenticated {@code Login}. */
@@ -72,14 +76,18 @@ final class ClientListener implements LinkListener {
         if (!services.sessions().authenticate(client, login)) {
             return;
         }
+        if (login.keyId() == Limits.OBSERVER_KEY_ID && login.slot() == RelayNetwork.RELAY_SLOT) {
+            detachClient(client);
+            services.relay().addLink(client.link);
+            return;
+        }
         ShardRoles.Endpoint target = roles.selectShard(shardIndex, login);
         if (target != null) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
             client.link.setAttachment(new TransferredLogin(new UnsafeBuffer(frame)));
             if (client.link.transferTo(target.network(), target.listener())) {
-                parts.clients().remove(client);
-                client.state = ClientConnection.State.CLOSED;
+                detachClient(client);
                 return;
             }
             client.link.setAttachment(client);
@@ -87,10 +95,19 @@ final class ClientListener implements LinkListener {
         services.sessions().startSession(client, login);
     }
 
+    /** Forgets a connection whose link stays open. */
+    private void detachClient(ClientConnection client) {
+        parts.clients().remove(client);
+        client.state = ClientConnection.State.CLOSED;
+    }
+
     @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-        if (!(link.getAttachment() instanceof ClientConnection client)
-                || client.state == ClientConnection.State.CLOSED) {
+        if (!(link.getAttachment() instanceof ClientConnection client)) {
+            services.relay().onFrame(link, buffer, offset, length);
+            return;
+        }
+        if (client.state == ClientConnection.State.CLOSED) {
             return;
         }
         client.lastReceiveNs = parts.getTimeNs();
@@ -156,6 +173,8 @@ final class ClientListener implements LinkListener {
     public void onClose(Link link, String reason) {
         if (link.getAttachment() instanceof ClientConnection client) {
             services.releaseConnection().accept(client);
+        } else {
+            services.relay().onClose(link);
         }
     }
 }

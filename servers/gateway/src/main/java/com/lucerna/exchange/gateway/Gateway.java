@@ -67,7 +67,7 @@ public final class Gateway {
         return roles;
     }
 
-    /** Names the relaying gateways, before any shard is created. The first shard of each is the relay. */
+    /** Names the gateways that relay the public feeds to this one, before any shard is created. */
     public void setRelays(List<FeedSource> relays) {
         this.relays = List.copyOf(relays);
     }

@@ -2,9 +2,6 @@ package com.lucerna.exchange.gateway;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
-import com.lucerna.exchange.config.ConfigChecks;
-import java.util.List;
-
 /**
  * The tunables of a gateway: the {@code [gateway]} table of {@code settings.toml}. Sizes apply to each shard.
  *
@@ -16,7 +13,6 @@ import java.util.List;
  * @param maxClientQueueBytes the unread output at which a client is disconnected
  * @param maxTotalClientQueueBytes the unread output of all clients at which far shorter queues are disconnected too
  * @param drainTimeoutMs how long clients have to move after the last of them was told that the gateway will stop
- * @param relays the gateways that serve the public feeds to the others; with none, each gets them from the operators
  */
 public record GatewaySettings(
         int maxConnections,
@@ -28,14 +24,13 @@ public record GatewaySettings(
         int cancelBudgetFactor,
         int maxClientQueueBytes,
         long maxTotalClientQueueBytes,
-        int drainTimeoutMs,
-        List<Relay> relays) {
+        int drainTimeoutMs) {
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(32_768, 32 << 20, 800, 500, 10_000, 1_000, 2, 16 << 20, 256 << 20, 3_000, List.of());
+            new GatewaySettings(32_768, 32 << 20, 800, 500, 10_000, 1_000, 2, 16 << 20, 256 << 20, 3_000);
 
     /** The defaults with little memory, for simulations and tests. */
     public static final GatewaySettings SMALL =
-            new GatewaySettings(256, 256 << 10, 800, 500, 10_000, 1_000, 2, 1 << 20, 16 << 20, 3_000, List.of());
+            new GatewaySettings(256, 256 << 10, 800, 500, 10_000, 1_000, 2, 1 << 20, 16 << 20, 3_000);
 
     public GatewaySettings {
         checkRange("input_queue_bytes", inputQueueBytes, 256 << 10, 1 << 30);
@@ -51,14 +46,5 @@ public record GatewaySettings(
         checkRange("max_client_queue_bytes", maxClientQueueBytes, 1 << 20, 1 << 30);
         checkRange("max_total_client_queue_bytes", maxTotalClientQueueBytes, maxClientQueueBytes, Long.MAX_VALUE);
         checkRange("drain_timeout_ms", drainTimeoutMs, 0, 600_000);
-        relays = List.copyOf(relays);
-    }
-
-    /** The index of a relaying gateway, and the port on its host where it serves the others. */
-    public record Relay(int gateway, int port) {
-        public Relay {
-            checkRange("gateway", gateway, 0, Integer.MAX_VALUE);
-            ConfigChecks.checkPort("port", port);
-        }
     }
 }

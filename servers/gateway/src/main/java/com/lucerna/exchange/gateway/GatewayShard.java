@@ -74,7 +74,7 @@ public final class GatewayShard implements Agent {
         admission = new AdmissionControl(settings, queue, sender, cluster);
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
         clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
-        feeds = new ShardFeeds(gateway.getRelays(), linkContext, cluster, random, clusterListener);
+        feeds = new ShardFeeds(gateway, linkContext, cluster, random, clusterListener);
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, clients, output);
         sessions = new SessionService(gateway, parts, random, this::releaseConnection);
         var intake = new RequestIntake(parts);
@@ -86,7 +86,8 @@ public final class GatewayShard implements Agent {
                 shardIndex,
                 roles,
                 parts,
-                new ClientListener.Services(sessions, intake, outcomes, reads, subscriptions, this::releaseConnection));
+                new ClientListener.Services(
+                        sessions, intake, outcomes, reads, subscriptions, feeds.getRelay(), this::releaseConnection));
         roles.addShard(shardIndex, new ShardRoles.Endpoint(network, clientListener));
         if (roles.acceptsConnections(shardIndex)) {
             network.listen(gateway.getClientAddress(), LinkKind.CLIENT, clientListener);
@@ -159,7 +160,7 @@ public final class GatewayShard implements Agent {
         outcomes.pollTimers(nowNs);
         sessions.pollTimers(nowNs);
         reads.pollTimers(nowNs);
-        feeds.pollTimers(nowNs);
+        feeds.pollTimers(nowNs, clients.isDraining());
         clients.pollTimers(nowNs);
         if (isDrainRequested) {
             continueDrain(nowNs);

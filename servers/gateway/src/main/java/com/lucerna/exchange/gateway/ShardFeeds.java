@@ -3,55 +3,56 @@ package com.lucerna.exchange.gateway;
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.FeedRelay;
-import com.lucerna.exchange.gateway.feed.FeedSource;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.gateway.feed.OperatorSelector;
+import com.lucerna.exchange.gateway.feed.RelayNetwork;
 import com.lucerna.exchange.gateway.feed.RelaySelector;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.transport.LinkKind;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's feed sources: an operator; a relay for the public feeds, if there are relays; and its own relay port. */
+/** A shard's feed sources, which are an operator and, for the public feeds, another gateway, and its own relay. */
 final class ShardFeeds {
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;
-    private final @Nullable FeedRelay relay;
+    private final FeedRelay relay;
 
     ShardFeeds(
-            List<FeedSource> relays,
+            Gateway gateway,
             OperatorLink.Context context,
             ClusterLinks cluster,
             RandomGenerator random,
             Feeds.QueryListener listener) {
-        operatorFeeds = new Feeds(context, cluster, new OperatorSelector(cluster), random, listener);
-        Optional<InetSocketAddress> relayAddress = relays.stream()
-                .filter(source -> source.identity().id() * Limits.MAX_SHARDS_PER_GATEWAY == context.shardId())
-                .map(FeedSource::address)
-                .findFirst();
-        if (relays.isEmpty() || relayAddress.isPresent()) {
-            relayedFeeds = null;
-        } else {
-            var selector = new RelaySelector(context, relays, new OperatorSelector(cluster));
-            relayedFeeds = new Feeds(context, cluster, selector, random, listener);
-        }
+        var relayContext = new OperatorLink.Context(
+                context.shardId(),
+                new RelayNetwork(
+                        context.network(),
+                        gateway.deriveKeys(Limits.OBSERVER_KEY_ID).findFirst().orElseThrow()),
+                context.clock());
+        var dispatcher = new ReplyDispatcher(listener);
+        operatorFeeds = new Feeds(context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher);
+        relayedFeeds = gateway.getRelays().isEmpty()
+                ? null
+                : new Feeds(
+                        context,
+                        relayContext,
+                        cluster,
+                        new RelaySelector(relayContext, gateway.getRelays(), cluster),
+                        random,
+                        dispatcher);
+        relay = new FeedRelay(relayedFeeds == null ? operatorFeeds : relayedFeeds, cluster, context.clock());
+    }
 
-        if (relayAddress.isPresent()) {
-            relay = new FeedRelay(operatorFeeds, cluster, context.clock());
-            context.network().listen(relayAddress.get(), LinkKind.INTERNAL, relay);
-        } else {
-            relay = null;
-        }
+    FeedRelay getRelay() {
+        return relay;
     }
 
     Feeds getOperatorFeeds() {
         return operatorFeeds;
     }
 
-    /** Returns the source of market streams and conflated depth. */
+    /** Returns the source of market streams, fills and conflated depth. */
     Feeds getPublicFeeds() {
         return relayedFeeds == null ? operatorFeeds : relayedFeeds;
     }
@@ -63,13 +64,32 @@ final class ShardFeeds {
         }
     }
 
-    void pollTimers(long nowNs) {
+    void pollTimers(long nowNs, boolean isDraining) {
         operatorFeeds.pollTimers(nowNs);
         if (relayedFeeds != null) {
             relayedFeeds.pollTimers(nowNs);
         }
-        if (relay != null) {
-            relay.pollTimers(nowNs);
+        relay.pollTimers(nowNs, isDraining);
+    }
+
+    private final class ReplyDispatcher implements Feeds.QueryListener {
+        private final Feeds.QueryListener reads;
+
+        ReplyDispatcher(Feeds.QueryListener reads) {
+            this.reads = reads;
+        }
+
+        @Override
+        public void onFeedLinkOpen() {
+            relay.onFeedLinkOpen();
+            reads.onFeedLinkOpen();
+        }
+
+        @Override
+        public void onFeedReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
+            if (!relay.onFeedReply(queryId, buffer, offset, length)) {
+                reads.onFeedReply(queryId, position, buffer, offset, length);
+            }
         }
     }
 }

@@ -51,7 +51,7 @@ final class SubscriptionService {
         Subscription subscription = switch (feed) {
             case MARKET -> publicFeeds.subscribeToStream(client, StreamKind.MARKET, marketId, fromSequence);
             case ACCOUNT -> feeds.subscribeToStream(client, StreamKind.ACCOUNT, client.accountId, fromSequence);
-            case FILLS -> feeds.subscribeToFills(client, fromSequence);
+            case FILLS -> publicFeeds.subscribeToFills(client, fromSequence);
             default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
         client.subscriptions.put(getKey(feed, marketId), new Entry(subscription, levelsPerSecond));

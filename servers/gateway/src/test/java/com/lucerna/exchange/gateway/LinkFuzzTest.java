@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.gateway.MemoryNetwork.MemoryLink;
-import com.lucerna.exchange.gateway.feed.FeedSource;
+import com.lucerna.exchange.gateway.feed.RelayNetwork;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
@@ -26,8 +28,6 @@ import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamSubscribeEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeEncoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
-import com.lucerna.exchange.transport.PeerIdentity;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -48,7 +48,7 @@ class LinkFuzzTest {
                 encodeOutputs(encode(new LoginOutputEncoder(), _ -> {})),
                 encodeOutputs(encode(new RequestsIgnoredOutputEncoder(), _ -> {})),
                 encodeOutputs(encode(new SessionEndedOutputEncoder(), _ -> {})));
-        deliverMutants(List.of(), frames, fixture -> fixture.leader.orderLink);
+        deliverMutants(frames, fixture -> fixture.leader.orderLink);
     }
 
     @Test
@@ -58,7 +58,7 @@ class LinkFuzzTest {
         List<byte[]> frames = List.of(
                 encode(new StreamStartEncoder(), start -> start.stream(StreamKind.MARKET)),
                 encode(new StreamRecordsEncoder(), records -> records.putRecords(record, 0, record.length)));
-        deliverMutants(List.of(), frames, fixture -> {
+        deliverMutants(frames, fixture -> {
             fixture.logIn(1, 0).subscribe(FeedKind.MARKET, 0);
             fixture.advance(3);
             return fixture.getFeedOperator().feedPort.getSubscribedLink();
@@ -73,22 +73,44 @@ class LinkFuzzTest {
                 encode(new StreamSubscribeEncoder(), request -> request.stream(StreamKind.MARKET)),
                 encode(new StreamUnsubscribeEncoder(), request -> request.stream(StreamKind.MARKET)),
                 encode(new LinkQueryEncoder(), request -> request.putQuery(query, 0, query.length)));
-        var relay = new FeedSource(
-                InetSocketAddress.createUnresolved("relay", 1), new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0));
-        deliverMutants(List.of(relay), frames, fixture -> fixture.network.connectToRelay());
+        deliverMutants(frames, fixture -> {
+            var downstream = new TestClient(fixture);
+            downstream.send(downstream.encodeLogin(
+                    ApiKey.derive(ShardFixture.MASTER_SECRET, Limits.OBSERVER_KEY_ID), RelayNetwork.RELAY_SLOT));
+            return downstream.link;
+        });
     }
 
-    private void deliverMutants(
-            List<FeedSource> relays, List<byte[]> frames, Function<ShardFixture, MemoryLink> linkSelector) {
+    private void deliverMutants(List<byte[]> frames, Function<ShardFixture, MemoryLink> linkSelector) {
         int closedCount = 0;
         for (int round = 0; round < ROUND_COUNT; round++) {
-            ShardFixture fixture = ShardFixture.createStarted(0, relays);
+            ShardFixture fixture = ShardFixture.createStarted();
             MemoryLink link = linkSelector.apply(fixture);
             link.deliver(mutator.mutateBytes(mutator.chooseElement(frames)));
             fixture.runUntilIdle();
             closedCount += link.isOpen() ? 0 : 1;
+            assertShardServes(fixture);
         }
         assertThat(closedCount).isBetween(ROUND_COUNT / 10, ROUND_COUNT / 2);
+    }
+
+    /** A well-formed mutant can claim any term, so the leader continues in the highest. */
+    private static void assertShardServes(ShardFixture fixture) {
+        fixture.leader.term = Long.MAX_VALUE;
+        fixture.operators.forEach(operator -> {
+            operator.position = fixture.leader.position;
+            operator.feedPort.term = Long.MAX_VALUE;
+        });
+        fixture.advance(150);
+        TestClient client = fixture.logIn(2, 0);
+        client.sendRequests(1, TestMessages.ORDER);
+        assertThat(fixture.leader.takeReceived()).hasSize(1);
+        fixture.leader.sendResults(client, 1);
+        client.subscribe(FeedKind.MARKET, 1);
+        fixture.advance(10);
+        fixture.publishThrough(1);
+        fixture.advance(10);
+        assertThat(client.takeReceived()).containsExactly("result 1", "MARKET ACTIVE 1", "event 1");
     }
 
     private static byte[] encodeOutputs(byte[] message) {

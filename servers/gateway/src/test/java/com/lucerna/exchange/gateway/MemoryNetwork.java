@@ -20,7 +20,6 @@ final class MemoryNetwork implements Network {
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
     private final Map<InetSocketAddress, Consumer<MemoryLink>> servers = new HashMap<>();
     private LinkListener clientListener;
-    private LinkListener relayListener;
 
     final class MemoryLink implements Link {
         final ArrayDeque<DirectBuffer> flushedFrames = new ArrayDeque<>();
@@ -122,18 +121,11 @@ final class MemoryNetwork implements Network {
         servers.put(address, acceptor);
     }
 
-    /** Joins a link of another network to this one's relay port. */
-    void acceptAtRelay(MemoryLink downstream) {
-        MemoryLink link = connectToRelay();
+    /** Joins a link of another network to this one's client port. */
+    void acceptLink(MemoryLink downstream) {
+        MemoryLink link = connectClient();
         link.farEnd = downstream;
         downstream.farEnd = link;
-    }
-
-    MemoryLink connectToRelay() {
-        var link = new MemoryLink(relayListener);
-        link.peer = new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0);
-        events.add(() -> relayListener.onOpen(link));
-        return link;
     }
 
     MemoryLink connectClient() {
@@ -144,11 +136,7 @@ final class MemoryNetwork implements Network {
 
     @Override
     public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {
-        if (kind == LinkKind.CLIENT) {
-            clientListener = listener;
-        } else {
-            relayListener = listener;
-        }
+        clientListener = listener;
     }
 
     @Override

@@ -3,6 +3,8 @@ package com.lucerna.exchange.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.gateway.feed.FeedSource;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
@@ -13,7 +15,7 @@ class RelayTest {
     private static final List<FeedSource> RELAYS = List.of(new FeedSource(
             InetSocketAddress.createUnresolved("relay", 1), new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 1)));
 
-    private final ShardFixture relay = ShardFixture.createStarted(1, RELAYS);
+    private final ShardFixture relay = ShardFixture.createStarted(1, List.of());
     private final ShardFixture first = ShardFixture.createStarted(0, RELAYS);
     private final ShardFixture second = ShardFixture.createStarted(2, RELAYS);
     private boolean isRelayFrozen;
@@ -23,7 +25,7 @@ class RelayTest {
             for (ShardFixture downstream : List.of(first, second)) {
                 while (!downstream.relayLinks.isEmpty()) {
                     MemoryNetwork.MemoryLink link = downstream.relayLinks.removeFirst();
-                    relay.network.acceptAtRelay(link);
+                    relay.network.acceptLink(link);
                 }
                 downstream.advance(1);
             }
@@ -77,5 +79,50 @@ class RelayTest {
         assertThat(shallow.takeReceived())
                 .containsExactly("DEPTH ACTIVE 0", "depth 0 bids 99 asks 101", "DEPTH ACTIVE 0", "DEPTH REJECTED 0");
         assertThat(first.operators).allMatch(operator -> operator.feedPort.depthQueryCount == 0);
+    }
+
+    @Test
+    void relaysFillsWithThePositionFromWhichTheyResume() {
+        List.of(relay, first, second)
+                .forEach(fixture -> fixture.operators.forEach(operator -> operator.feedPort.isFills = true));
+        advance(200);
+        var observer = new TestClient(first);
+        observer.send(observer.encodeLogin(ApiKey.derive(ShardFixture.MASTER_SECRET, Limits.OBSERVER_KEY_ID)));
+        observer.subscribe(FeedKind.FILLS, 0);
+        advance(10);
+        publishThrough(2);
+        advance(20);
+        assertThat(observer.takeReceived())
+                .containsExactly("login ACCEPTED", "FILLS ACTIVE 0", "event 1", "event 2", "FILLS ACTIVE 3");
+        assertThat(countSubscriptions(first)).isZero();
+
+        isRelayFrozen = true;
+        publishThrough(3);
+        advance(400);
+        assertThat(observer.takeReceived()).containsExactly("event 3", "FILLS ACTIVE 4");
+    }
+
+    @Test
+    void relaysDepthAtItsShortestInterval() {
+        relay.operators.forEach(operator -> operator.position = 100);
+        advance(200);
+        TestClient client = first.logIn(1, 0);
+        client.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 20);
+        for (int sequence = 1; sequence <= 100; sequence++) {
+            publishThrough(sequence);
+        }
+        assertThat(client.takeReceived()).hasSizeBetween(45, 52);
+        assertThat(first.operators).allMatch(operator -> operator.feedPort.depthQueryCount == 0);
+    }
+
+    @Test
+    void leavesARelayThatLagsBehindTheLeader() {
+        advance(200);
+        first.logIn(1, 0).subscribe(FeedKind.MARKET, 0);
+        advance(100);
+        assertThat(countSubscriptions(first)).isZero();
+        first.operators.forEach(operator -> operator.position = 100);
+        advance(1_100);
+        assertThat(countSubscriptions(first)).isOne();
     }
 }

@@ -29,8 +29,12 @@ final class TestClient {
     }
 
     byte[] encodeLogin(ApiKey key) {
+        return encodeLogin(key, 0);
+    }
+
+    byte[] encodeLogin(ApiKey key, int slot) {
         return encode(new LoginEncoder(), login -> {
-            login.keyId(key.keyId()).connectionNumber(1);
+            login.keyId(key.keyId()).slot(slot).connectionNumber(1);
             byte[] proof = key.computeLoginProof(challenge, login.buffer(), 0);
             login.putProof(proof, 0, proof.length);
         });

@@ -38,6 +38,10 @@ final class TestFeedPort {
 
     long lastSequence;
     long oldestSequence = 1;
+    long term = 1;
+    /** Whether the events are fills instead. */
+    boolean isFills;
+
     int depthQueryCount;
     int queriedLevelCount;
     int replayCount;
@@ -100,9 +104,9 @@ final class TestFeedPort {
                 nextSequences.put(link, next);
                 link.deliver(encode(
                         new StreamStartEncoder(),
-                        start -> start.stream(StreamKind.MARKET)
+                        start -> start.stream(isFills ? StreamKind.FILLS : StreamKind.MARKET)
                                 .key(MARKET_ID)
-                                .nextSequence(next)
+                                .nextSequence(isFills ? 0 : next)
                                 .hasGap(hasGap ? Flag.YES : Flag.NO)));
             }
             case StreamUnsubscribeDecoder.TEMPLATE_ID -> nextSequences.put(link, 0L);
@@ -135,14 +139,14 @@ final class TestFeedPort {
         for (long next = nextSequences.get(link); next != 0 && next <= lastSequence; next++) {
             long sequence = next;
             byte[] record = encodeRecord(
-                    OutputRecord.ROUTE_MARKET,
+                    isFills ? StreamKind.FILLS.value() : OutputRecord.ROUTE_MARKET,
                     MARKET_ID,
                     encode(new BookEventEncoder(), event -> event.sequence(sequence)));
             link.deliver(encode(
                     new StreamRecordsEncoder(),
                     records -> records.position(sequence)
                             .generation(1)
-                            .term(1)
+                            .term(term)
                             .logIndex(sequence)
                             .putRecords(record, 0, record.length)));
             nextSequences.put(link, next + 1);

@@ -8,7 +8,7 @@ import com.lucerna.exchange.gateway.Gateway;
 import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.gateway.GatewayShard;
-import com.lucerna.exchange.gateway.feed.FeedSource;
+import com.lucerna.exchange.gateway.feed.RelayTree;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -16,7 +16,6 @@ import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.InProcessNetwork;
 import com.lucerna.exchange.transport.Network;
-import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.io.IOException;
@@ -85,9 +84,7 @@ final class GatewayServer implements AutoCloseable {
         var metrics = new Metrics();
         var gateway = new Gateway(
                 gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
-        gateway.setRelays(settings.relays().stream()
-                .map(relay -> resolveRelay(deployment, relay))
-                .toList());
+        gateway.setRelays(RelayTree.listSources(deployment.exchange(), gatewayIndex));
         startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
             extension.start(deployment, gatewayIndex, metrics, this::createExtensionNetwork);
@@ -100,13 +97,6 @@ final class GatewayServer implements AutoCloseable {
                 () -> getStatus().ready(),
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus())));
         LOGGER.info("gateway={} listens on address={} shards={}", gatewayIndex, config.resolveAddress(), shards.size());
-    }
-
-    private static FeedSource resolveRelay(Deployment deployment, GatewaySettings.Relay relay) {
-        return new FeedSource(
-                new InetSocketAddress(
-                        deployment.exchange().getGateway(relay.gateway()).host(), relay.port()),
-                new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, relay.gateway()));
     }
 
     /** Shards share their port, so binding it does not exclude a second process with the same shard ids. */

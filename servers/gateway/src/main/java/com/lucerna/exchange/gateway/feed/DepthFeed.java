@@ -106,9 +106,6 @@ final class DepthFeed {
     private final PriorityQueue<Subscriber> schedule =
             new PriorityQueue<>((first, second) -> Long.signum(first.dueNs - second.dueNs));
 
-    private final DepthQueryEncoder queryEncoder = new DepthQueryEncoder();
-    private final byte[] query = new byte[Messages.HEADER_BYTES + DepthQueryEncoder.BLOCK_LENGTH];
-    private final UnsafeBuffer queryBuffer = new UnsafeBuffer(query);
     private int subscriberCount;
     private long queryCount;
 
@@ -167,10 +164,15 @@ final class DepthFeed {
         market.queryTimeNs = nowNs;
         market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
         market.queryId = Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
-        MessageWriter.beginMessage(queryEncoder, queryBuffer, 0)
-                .marketId(market.marketId)
-                .levelCount(market.queryLevelCount);
-        channel.sendQuery(market.queryId, query);
+        channel.sendQuery(market.queryId, encodeQuery(market.marketId, market.queryLevelCount));
+    }
+
+    static byte[] encodeQuery(int marketId, int levelCount) {
+        byte[] query = new byte[Messages.HEADER_BYTES + DepthQueryEncoder.BLOCK_LENGTH];
+        MessageWriter.beginMessage(new DepthQueryEncoder(), new UnsafeBuffer(query), 0)
+                .marketId(marketId)
+                .levelCount(levelCount);
+        return query;
     }
 
     void onReply(long queryId, DirectBuffer buffer, int offset, int length) {

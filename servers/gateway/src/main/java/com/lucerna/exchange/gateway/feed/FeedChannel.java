@@ -34,6 +34,10 @@ final class FeedChannel {
         return position;
     }
 
+    long getSourcePosition() {
+        return link == null ? 0 : link.getVerifiedPosition();
+    }
+
     void advancePosition(long newPosition) {
         position = Math.max(position, newPosition);
     }

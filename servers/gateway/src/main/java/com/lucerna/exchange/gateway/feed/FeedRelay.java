@@ -22,8 +22,6 @@ import com.lucerna.exchange.protocol.sbe.StreamSubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
-import com.lucerna.exchange.transport.LinkListener;
-import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -36,10 +34,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves market streams and conflated depth to the shards of other gateways, in the protocol of an operator's feed
- * port. The operators then send each public event once per relay, however many gateways and shards there are.
+ * Serves market streams, fills and depth to the shards of other gateways, in the protocol of an operator's feed port.
+ * See {@link RelayTree}.
  */
-public final class FeedRelay implements LinkListener {
+public final class FeedRelay {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedRelay.class);
     private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final int MAX_RECORDS_BYTES = 64 << 10;
@@ -48,7 +46,9 @@ public final class FeedRelay implements LinkListener {
     /** One link from a downstream shard. */
     private final class Downstream {
         final Link link;
-        final Int2ObjectHashMap<MarketSink> sinksByMarketId = new Int2ObjectHashMap<>();
+        /** By market id; the fills have the key 0. */
+        final Int2ObjectHashMap<StreamSink> sinksByKey = new Int2ObjectHashMap<>();
+
         final MutableDirectBuffer records = new ExpandableArrayBuffer();
         int recordsLength;
 
@@ -57,9 +57,15 @@ public final class FeedRelay implements LinkListener {
         }
 
         void sendRecords() {
-            if (recordsLength > 0) {
+            sendRecords(0);
+        }
+
+        /** A {@code fillsPosition} other than 0 states that all fills up to that input position have been sent. */
+        void sendRecords(long fillsPosition) {
+            if (recordsLength > 0 || fillsPosition > 0) {
                 Watermark watermark = cluster.getWatermark();
                 send(writer.begin(recordsEncoder)
+                        .position(fillsPosition)
                         .generation(watermark.generation())
                         .term(watermark.term())
                         .logIndex(watermark.logIndex())
@@ -74,22 +80,30 @@ public final class FeedRelay implements LinkListener {
     }
 
     /** One downstream subscription. It answers its request with exactly one start, even if it is cancelled first. */
-    private final class MarketSink implements FeedSink {
+    private final class StreamSink implements FeedSink {
         final Downstream downstream;
-        final int marketId;
+        final StreamKind kind;
+        final int key;
         final Subscription subscription;
+        /** A relay keeps no history by position, so it marks a gap. */
+        final boolean isResumedByPosition;
+
         boolean isStarted;
 
-        MarketSink(Downstream downstream, int marketId, long fromSequence) {
+        StreamSink(Downstream downstream, int key, long fromSequence, long afterPosition) {
+            isResumedByPosition = fromSequence == 0 && afterPosition != 0;
             this.downstream = downstream;
-            this.marketId = marketId;
-            subscription = feeds.subscribeToStream(this, StreamKind.MARKET, marketId, fromSequence);
+            this.key = key;
+            kind = key == 0 ? StreamKind.FILLS : StreamKind.MARKET;
+            subscription = key == 0
+                    ? feeds.subscribeToFills(this, fromSequence)
+                    : feeds.subscribeToStream(this, kind, key, fromSequence);
         }
 
         void cancel() {
             subscription.cancel();
             if (!isStarted) {
-                sendSubscriptionReply(FeedKind.MARKET, marketId, SubscriptionStatus.ACTIVE, 0);
+                sendSubscriptionReply(FeedKind.get(kind.value()), key, SubscriptionStatus.ACTIVE, 0);
             }
         }
 
@@ -103,8 +117,7 @@ public final class FeedRelay implements LinkListener {
         }
 
         private void appendRecord(DirectBuffer buffer, int offset, int length) {
-            OutputRecord.putHeader(
-                    downstream.records, downstream.recordsLength, OutputRecord.ROUTE_MARKET, marketId, length);
+            OutputRecord.putHeader(downstream.records, downstream.recordsLength, kind.value(), key, length);
             downstream.records.putBytes(downstream.recordsLength + OutputRecord.HEADER_BYTES, buffer, offset, length);
             downstream.recordsLength += OutputRecord.HEADER_BYTES + length;
             if (downstream.recordsLength >= MAX_RECORDS_BYTES) {
@@ -113,7 +126,11 @@ public final class FeedRelay implements LinkListener {
         }
 
         @Override
-        public void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence) {
+        public void sendSubscriptionReply(FeedKind feed, int streamKey, SubscriptionStatus status, long nextSequence) {
+            if (isStarted && kind == StreamKind.FILLS && status == SubscriptionStatus.ACTIVE) {
+                downstream.sendRecords(Math.max(0, nextSequence - 1));
+                return;
+            }
             downstream.sendRecords();
             if (isStarted) {
                 // A later gap must not be taken for the answer to a request, so the shard is made to subscribe again.
@@ -121,10 +138,10 @@ public final class FeedRelay implements LinkListener {
                 return;
             }
             isStarted = true;
-            downstream.send(writer.begin(new StreamStartEncoder()).stream(StreamKind.MARKET)
-                    .key(marketId)
+            downstream.send(writer.begin(new StreamStartEncoder()).stream(kind)
+                    .key(key)
                     .nextSequence(nextSequence)
-                    .hasGap(status == SubscriptionStatus.GAP ? Flag.YES : Flag.NO));
+                    .hasGap(status == SubscriptionStatus.GAP || isResumedByPosition ? Flag.YES : Flag.NO));
         }
 
         @Override
@@ -152,18 +169,19 @@ public final class FeedRelay implements LinkListener {
     }
 
     /** Flushes every downstream link, so that each costs at most one write per call. */
-    public void pollTimers(long nowNs) {
+    public void pollTimers(long nowNs, boolean isDraining) {
         boolean isStatusDue = nowNs - nextStatusNs >= 0;
         if (isStatusDue) {
             nextStatusNs = nowNs + STATUS_INTERVAL_NS;
-            depthCache.removeUnusedEntries(nowNs);
+            depthCache.removeOldEntries(nowNs);
         }
         for (int index = 0; index < downstreams.size(); index++) {
             Downstream downstream = downstreams.get(index);
             downstream.sendRecords();
             if (isStatusDue) {
                 downstream.send(writer.begin(statusEncoder)
-                        .role(feeds.isWorking(nowNs) ? OperatorRole.FOLLOWER : OperatorRole.RECOVERING));
+                        .verifiedPosition(feeds.getSourcePosition())
+                        .role(feeds.isWorking(nowNs) && !isDraining ? OperatorRole.FOLLOWER : OperatorRole.RECOVERING));
             }
             downstream.link.flush();
             if (downstream.link.getQueuedBytes() > MAX_QUEUE_BYTES) {
@@ -172,18 +190,25 @@ public final class FeedRelay implements LinkListener {
         }
     }
 
-    @Override
-    public void onOpen(Link link) {
-        if (link.getPeer().role() != PeerIdentity.Role.GATEWAY) {
-            link.close();
-            return;
+    /** Handles the reply to an upstream query, and returns false if that query was not this relay's. */
+    public boolean onFeedReply(long queryId, DirectBuffer buffer, int offset, int length) {
+        if (RelayDepthCache.ownsQuery(queryId)) {
+            depthCache.onReply(queryId, buffer, offset, length);
         }
+        return RelayDepthCache.ownsQuery(queryId);
+    }
+
+    public void onFeedLinkOpen() {
+        depthCache.abandonQueries();
+    }
+
+    /** Starts to serve an authenticated link, whose frames and close the caller passes on. */
+    public void addLink(Link link) {
         var downstream = new Downstream(link);
         link.setAttachment(downstream);
         downstreams.add(downstream);
     }
 
-    @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
         if (!(link.getAttachment() instanceof Downstream downstream)) {
             return;
@@ -201,8 +226,9 @@ public final class FeedRelay implements LinkListener {
             case StreamSubscribeDecoder.TEMPLATE_ID -> {
                 var request = frame.decode(new StreamSubscribeDecoder());
                 cancelSubscription(downstream, request.key());
-                downstream.sinksByMarketId.put(
-                        request.key(), new MarketSink(downstream, request.key(), request.fromSequence()));
+                downstream.sinksByKey.put(
+                        request.key(),
+                        new StreamSink(downstream, request.key(), request.fromSequence(), request.afterPosition()));
             }
             case StreamUnsubscribeDecoder.TEMPLATE_ID ->
                 cancelSubscription(
@@ -214,8 +240,8 @@ public final class FeedRelay implements LinkListener {
         }
     }
 
-    private static void cancelSubscription(Downstream downstream, int marketId) {
-        MarketSink sink = downstream.sinksByMarketId.remove(marketId);
+    private static void cancelSubscription(Downstream downstream, int key) {
+        StreamSink sink = downstream.sinksByKey.remove(key);
         if (sink != null) {
             sink.cancel();
         }
@@ -226,21 +252,26 @@ public final class FeedRelay implements LinkListener {
         DepthQueryDecoder query = new Frame()
                 .wrap(frame.getBuffer(), frame.getDataOffset(Short.BYTES), frame.getDataLength(Short.BYTES))
                 .decode(new DepthQueryDecoder());
-        Watermark watermark = cluster.getWatermark();
-        LinkReplyEncoder reply = writer.begin(new LinkReplyEncoder())
-                .readId(linkQuery.readId())
-                .generation(watermark.generation())
-                .term(watermark.term())
-                .logIndex(watermark.logIndex());
-        depthCache.answerQuery(query.marketId(), query.levelCount(), reply, clock.nanoTime());
-        downstream.send(reply);
+        long readId = linkQuery.readId();
+        depthCache.answerQuery(
+                query.marketId(),
+                query.levelCount(),
+                (buffer, offset, length) -> {
+                    Watermark watermark = cluster.getWatermark();
+                    downstream.send(writer.begin(new LinkReplyEncoder())
+                            .readId(readId)
+                            .generation(watermark.generation())
+                            .term(watermark.term())
+                            .logIndex(watermark.logIndex())
+                            .putReply(buffer, offset, length));
+                },
+                clock.nanoTime());
     }
 
-    @Override
-    public void onClose(Link link, String reason) {
+    public void onClose(Link link) {
         if (link.getAttachment() instanceof Downstream downstream) {
             downstreams.remove(downstream);
-            downstream.sinksByMarketId.values().forEach(sink -> sink.subscription.cancel());
+            downstream.sinksByKey.values().forEach(sink -> sink.subscription.cancel());
         }
     }
 }

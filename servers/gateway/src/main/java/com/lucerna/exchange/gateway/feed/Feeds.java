@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
+import com.lucerna.exchange.transport.PeerIdentity;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -40,6 +41,7 @@ public final class Feeds {
     private record SourceLinks(FeedSource source, OperatorLink live, OperatorLink bulk) {}
 
     private final OperatorLink.Context context;
+    private final OperatorLink.Context relayContext;
     private final ClusterLinks cluster;
     private final QueryListener queryListener;
     private final OperatorLink.Handler handler = new Handler();
@@ -61,12 +63,14 @@ public final class Feeds {
 
     public Feeds(
             OperatorLink.Context context,
+            OperatorLink.Context relayContext,
             ClusterLinks cluster,
             FeedSourceSelector selector,
             RandomGenerator random,
             QueryListener queryListener) {
         this.selector = selector;
         this.context = context;
+        this.relayContext = relayContext;
         this.cluster = cluster;
         this.queryListener = queryListener;
         nextSelectionNs = context.clock().nanoTime();
@@ -102,6 +106,11 @@ public final class Feeds {
     public void flush() {
         liveChannel.flush();
         bulkChannel.flush();
+    }
+
+    /** Returns the position in the latest status that arrived among the live events. */
+    long getSourcePosition() {
+        return liveChannel.getSourcePosition();
     }
 
     boolean isWorking(long nowNs) {
@@ -163,7 +172,12 @@ public final class Feeds {
     }
 
     private OperatorLink createLink(FeedSource target) {
-        return new OperatorLink(context, target.address(), target.identity(), handler);
+        return new OperatorLink(
+                isRelay(target.identity()) ? relayContext : context, target.address(), target.identity(), handler);
+    }
+
+    private static boolean isRelay(PeerIdentity identity) {
+        return identity.role() == PeerIdentity.Role.GATEWAY;
     }
 
     private static long getStreamId(int kind, int key) {
@@ -195,7 +209,8 @@ public final class Feeds {
             }
             offset = messageOffset + messageLength;
         }
-        channel.advancePosition(records.position());
+        // A relay's position covers only the fills.
+        channel.advancePosition(isRelay(link.getIdentity()) ? 0 : records.position());
         if (channel.equals(liveChannel)) {
             fills.onPosition(records.position());
         }

@@ -1,92 +1,99 @@
 package com.lucerna.exchange.gateway.feed;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.sbe.FeedKind;
-import com.lucerna.exchange.protocol.sbe.LinkReplyEncoder;
-import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
-import java.util.Iterator;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Answers the depth queries of any number of shards from one conflated subscription per market and tier. */
+/** Answers the depth queries of any number of shards with at most two queries per market and shortest interval of a tier. */
 final class RelayDepthCache {
-    private static final int REFRESH_INTERVAL_MS = 100;
+    private static final long QUERY_ID_FLAG = 1L << 62;
+    private static final long QUERY_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
-    /** Exceeds the longest interval of a depth subscription. */
-    private static final long UNUSED_TIMEOUT_NS = SECONDS.toNanos(90);
+    /** Receives a reply. An empty one asks for a repeat. */
+    interface ReplyHandler {
+        void onReply(DirectBuffer buffer, int offset, int length);
+    }
 
-    private final class Entry implements FeedSink {
+    /** One upstream query, and then its reply. */
+    private static final class Entry {
         final int levelCount;
-        final MutableDirectBuffer reply = new ExpandableArrayBuffer();
-        final Subscription subscription;
-        int replyLength;
-        long lastQueryNs;
-        boolean isRejected;
+        final long queryTimeNs;
+        final List<ReplyHandler> waitingHandlers = new ArrayList<>();
 
-        Entry(int marketId, int levelCount) {
+        @Nullable
+        DirectBuffer reply;
+
+        Entry(int levelCount, long queryTimeNs) {
             this.levelCount = levelCount;
-            subscription = feeds.subscribeToDepth(this, marketId, levelCount, REFRESH_INTERVAL_MS);
+            this.queryTimeNs = queryTimeNs;
         }
 
-        @Override
-        public void sendEvents(EventBlock block, int firstIndex) {
-            replyLength = block.getEventLength(0);
-            reply.putBytes(0, block.getBuffer(), Integer.BYTES, replyLength);
-        }
-
-        @Override
-        public void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence) {
-            if (status == SubscriptionStatus.REJECTED) {
-                isRejected = true;
-                replyLength =
-                        MessageWriter.getMessageLength(MessageWriter.beginMessage(new QueryErrorEncoder(), reply, 0)
-                                .code(ResultCode.UNKNOWN_MARKET));
-            }
-        }
-
-        @Override
-        public long getQueuedBytes() {
-            return 0;
+        void complete(byte[] bytes) {
+            var buffer = new UnsafeBuffer(bytes);
+            reply = buffer;
+            waitingHandlers.forEach(handler -> handler.onReply(buffer, 0, bytes.length));
+            waitingHandlers.clear();
         }
     }
 
     private final Feeds feeds;
-    private final Int2ObjectHashMap<Entry> entriesByKey = new Int2ObjectHashMap<>();
+    private final Map<Integer, Entry> latestEntriesByKey = new HashMap<>();
+    private final Map<Long, Entry> pendingEntriesByQueryId = new LinkedHashMap<>();
+    private long queryCount;
 
     RelayDepthCache(Feeds feeds) {
         this.feeds = feeds;
     }
 
-    /** Writes the latest snapshot into {@code reply}, or nothing if the first is still on its way. */
-    void answerQuery(int marketId, int levelCount, LinkReplyEncoder reply, long nowNs) {
+    static boolean ownsQuery(long queryId) {
+        return queryId > QUERY_ID_FLAG;
+    }
+
+    void answerQuery(int marketId, int levelCount, ReplyHandler handler, long nowNs) {
         int key = DepthTier.computeKey(marketId, levelCount);
-        Entry entry = entriesByKey.get(key);
-        if (entry == null || entry.levelCount < levelCount) {
-            if (entry != null) {
-                entry.subscription.cancel();
-            }
-            entry = new Entry(marketId, levelCount);
-            entriesByKey.put(key, entry);
+        long maxAgeNs = MILLISECONDS.toNanos(DepthTier.selectTier(levelCount).minIntervalMs) / 2;
+        Entry entry = latestEntriesByKey.get(key);
+        if (entry == null
+                || entry.levelCount < levelCount
+                || (entry.reply != null && nowNs - entry.queryTimeNs >= maxAgeNs)) {
+            entry = new Entry(Math.max(levelCount, entry == null ? 0 : entry.levelCount), nowNs);
+            long queryId = QUERY_ID_FLAG | ++queryCount;
+            latestEntriesByKey.put(key, entry);
+            pendingEntriesByQueryId.put(queryId, entry);
+            feeds.sendQuery(queryId, DepthFeed.encodeQuery(marketId, entry.levelCount));
         }
-        entry.lastQueryNs = nowNs;
-        reply.putReply(entry.reply, 0, entry.replyLength);
-        if (entry.isRejected) {
-            entriesByKey.remove(key);
+        if (entry.reply == null) {
+            entry.waitingHandlers.add(handler);
+        } else {
+            handler.onReply(entry.reply, 0, entry.reply.capacity());
         }
     }
 
-    void removeUnusedEntries(long nowNs) {
-        for (Iterator<Entry> entries = entriesByKey.values().iterator(); entries.hasNext(); ) {
-            Entry entry = entries.next();
-            if (nowNs - entry.lastQueryNs > UNUSED_TIMEOUT_NS) {
-                entry.subscription.cancel();
-                entries.remove();
-            }
+    void onReply(long queryId, DirectBuffer buffer, int offset, int length) {
+        Entry entry = pendingEntriesByQueryId.remove(queryId);
+        if (entry != null) {
+            byte[] bytes = new byte[length];
+            buffer.getBytes(offset, bytes);
+            entry.complete(bytes);
         }
+    }
+
+    /** Forgets old replies and lost queries. The shards repeat theirs after a timeout. */
+    void removeOldEntries(long nowNs) {
+        latestEntriesByKey.values().removeIf(entry -> nowNs - entry.queryTimeNs > QUERY_TIMEOUT_NS);
+        pendingEntriesByQueryId.values().removeIf(entry -> nowNs - entry.queryTimeNs > QUERY_TIMEOUT_NS);
+    }
+
+    /** Makes the shards repeat the queries that a change of the upstream link may have lost. */
+    void abandonQueries() {
+        pendingEntriesByQueryId.values().forEach(entry -> entry.complete(new byte[0]));
+        pendingEntriesByQueryId.clear();
     }
 }

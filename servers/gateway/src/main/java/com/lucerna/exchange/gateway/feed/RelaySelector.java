@@ -1,5 +1,9 @@
 package com.lucerna.exchange.gateway.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.ArrayList;
@@ -7,36 +11,66 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Prefers a relay that reports itself as working, and falls back to the operators while there is none. */
+/**
+ * Selects the first relay that works and keeps up, and falls back to the operators while there is none. A relay that
+ * failed is used again once it has been healthy for {@link #RECOVERY_TIME_NS}.
+ */
 public final class RelaySelector implements FeedSourceSelector, OperatorLink.Handler {
-    private final List<FeedSource> relays;
-    private final List<OperatorLink> statusLinks = new ArrayList<>();
-    private final FeedSourceSelector fallback;
-    private int relayIndex;
+    private static final long RECOVERY_TIME_NS = SECONDS.toNanos(5);
+    private static final long LAG_SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
-    public RelaySelector(OperatorLink.Context context, List<FeedSource> relays, FeedSourceSelector fallback) {
-        this.relays = List.copyOf(relays);
-        this.fallback = fallback;
-        for (FeedSource relay : relays) {
-            statusLinks.add(new OperatorLink(context, relay.address(), relay.identity(), this));
+    private static final class Relay {
+        final FeedSource source;
+        final OperatorLink statusLink;
+        boolean wasSelected;
+        long lastFailureNs;
+
+        Relay(FeedSource source, OperatorLink statusLink, long nowNs) {
+            this.source = source;
+            this.statusLink = statusLink;
+            lastFailureNs = nowNs - RECOVERY_TIME_NS;
         }
-        relayIndex = context.getSpreadIndex() % relays.size();
+    }
+
+    private final List<Relay> relays = new ArrayList<>();
+    private final ClusterLinks cluster;
+    private final FeedSourceSelector fallback;
+    private long lastSampleNs;
+    private long sampledPosition;
+    private long minPosition;
+
+    public RelaySelector(OperatorLink.Context context, List<FeedSource> sources, ClusterLinks cluster) {
+        this.cluster = cluster;
+        fallback = new OperatorSelector(cluster);
+        lastSampleNs = context.clock().nanoTime();
+        for (FeedSource source : sources) {
+            relays.add(new Relay(
+                    source, new OperatorLink(context, source.address(), source.identity(), this), lastSampleNs));
+        }
     }
 
     @Override
     public @Nullable FeedSource selectSource(boolean isWorking, long nowNs) {
-        for (int index = 0; index < statusLinks.size(); index++) {
-            statusLinks.get(index).pollTimers(nowNs);
+        if (nowNs - lastSampleNs >= LAG_SAMPLE_INTERVAL_NS) {
+            OperatorLink leader = cluster.findLeader();
+            lastSampleNs = nowNs;
+            minPosition = sampledPosition;
+            sampledPosition = leader == null ? sampledPosition : leader.getVerifiedPosition();
         }
-        for (int step = 0; step < relays.size(); step++) {
-            int index = (relayIndex + step) % relays.size();
-            OperatorLink link = statusLinks.get(index);
-            if (link.isResponsive(nowNs) && link.getRole() == OperatorRole.FOLLOWER) {
-                relayIndex = index;
-                return relays.get(index);
+        FeedSource selected = null;
+        for (Relay relay : relays) {
+            OperatorLink link = relay.statusLink;
+            link.pollTimers(nowNs);
+            if (!link.isResponsive(nowNs)
+                    || link.getRole() != OperatorRole.FOLLOWER
+                    || link.getVerifiedPosition() < minPosition) {
+                relay.lastFailureNs = relay.wasSelected ? nowNs : relay.lastFailureNs;
+            } else if (selected == null && nowNs - relay.lastFailureNs >= RECOVERY_TIME_NS) {
+                relay.wasSelected = true;
+                selected = relay.source;
             }
         }
-        return fallback.selectSource(isWorking, nowNs);
+        return selected != null ? selected : fallback.selectSource(isWorking, nowNs);
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.lucerna.exchange.gateway.GatewayShard;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.gateway.feed.RelayTree;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
@@ -43,6 +44,7 @@ public final class GatewayServer extends Server {
                 directory,
                 createWatermarkStore(process),
                 new Metrics());
+        gateway.setRelays(RelayTree.listSources(environment.identity().getConfig(), index));
         gateway.setShardCount(config.shardCount());
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             Network network = process.createNetwork(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, index));

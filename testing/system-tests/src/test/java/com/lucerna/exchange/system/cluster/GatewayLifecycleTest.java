@@ -18,12 +18,7 @@ import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stops and kills real gateway processes under their clients. Gateway 1 relays the public feeds. */
+/** Stops and kills real gateway processes under their clients. */
 class GatewayLifecycleTest {
-    /** Bound without listening, which admits the relay and keeps the kernel from reusing the port during a restart. */
-    private static final Socket RELAY_PORT_RESERVATION = new Socket();
 
     private static TestExchange exchange;
     private static LocalCluster cluster;
@@ -47,20 +40,13 @@ class GatewayLifecycleTest {
         exchange = new TestExchange(directory.resolve("exchange"), 600_000);
         cluster = exchange.getCluster();
         deployment = exchange.getDeployment();
-        RELAY_PORT_RESERVATION.setReuseAddress(true);
-        RELAY_PORT_RESERVATION.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        Files.writeString(
-                deployment.getSettingsFile(),
-                "\n[gateway]\nrelays = [{ gateway = 1, port = %d }]\n".formatted(RELAY_PORT_RESERVATION.getLocalPort()),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
+
         exchange.start();
     }
 
     @AfterAll
     static void stopExchange() throws IOException {
         exchange.close();
-        RELAY_PORT_RESERVATION.close();
     }
 
     /** Opens a second session of the account of {@code trader}, on the first {@code gatewayCount} gateways. */
