@@ -274,6 +274,7 @@
     <field name="filledLots" id="8" type="int64"/>
     <field name="remainingLots" id="9" type="int64"/>
     <field name="value" id="10" type="int64"/>
+    <field name="timeMs" id="11" type="OptionalInt64" sinceVersion="2"/>
   </sbe:message>
 
   <!-- ===== Market stream (50-59), on the MARKET route. sequence starts at 1 and has no gaps ===== -->
@@ -330,6 +331,12 @@
     <field name="priceTicks" id="9" type="int64"/>
     <field name="quantityLots" id="10" type="int64"/>
     <field name="filledLots" id="11" type="int64"/>
+    <field name="timeMs" id="13" type="OptionalInt64" sinceVersion="2"/>
+    <field name="filledNotional" id="14" type="OptionalInt64" sinceVersion="2"/>
+    <field name="triggerPriceTicks" id="15" type="OptionalInt32" sinceVersion="2"/>
+    <field name="triggerKind" id="16" type="TriggerKind" sinceVersion="2"/>
+    <field name="hasTriggered" id="17" type="Flag" sinceVersion="2"/>
+    <field name="expireTimeMs" id="18" type="OptionalInt64" sinceVersion="2"/>
     <data name="clientOrderId" id="12" type="ShortText"/>
   </sbe:message>
   <!-- positionLots, positionCost and cash are the values after the fill. The fee of a LIQUIDATION fill is the penalty,
@@ -418,6 +425,9 @@
       <field name="openSellLots" id="17" type="int64"/>
     </group>
   </sbe:message>
+  <!-- updateTimeMs is the time of the last event of the order, or 0 if that is unknown. reason is why the order
+       closed, or PLACED if it is open or that is unknown. requestedLots is
+       the quantity that a reduce-only order with a clientOrderId was placed with, before any cut, and otherwise 0. -->
   <sbe:message name="OrdersReply" id="82">
     <field name="sequence" id="1" type="int64"/>
     <group name="orders" id="2">
@@ -434,6 +444,12 @@
       <field name="triggerPriceTicks" id="13" type="int64"/>
       <field name="expireTimeMs" id="14" type="int64"/>
       <field name="createTimeMs" id="15" type="int64"/>
+      <field name="updateTimeMs" id="19" type="OptionalInt64" sinceVersion="2"/>
+      <field name="requestedLots" id="20" type="OptionalInt32" sinceVersion="2"/>
+      <field name="reason" id="21" type="OrderReason" sinceVersion="2"/>
+      <field name="selfTrade" id="22" type="SelfTradeMode" sinceVersion="2"/>
+      <field name="triggerKind" id="23" type="TriggerKind" sinceVersion="2"/>
+      <field name="hasTriggered" id="24" type="Flag" sinceVersion="2"/>
       <data name="clientOrderId" id="16" type="ShortText"/>
     </group>
     <data name="cursor" id="18" type="Bytes"/>

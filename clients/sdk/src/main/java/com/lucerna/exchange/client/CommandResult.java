@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
  *
  * @param position the input position at which the command executed
  * @param value an order's filled notional, or the lifetime total of a withdrawal
+ * @param timeMs the log time of the execution, or 0 before rules version 3
  */
 public record CommandResult(
         long sequence,
@@ -18,7 +19,8 @@ public record CommandResult(
         long orderId,
         long filledLots,
         long remainingLots,
-        long value) {
+        long value,
+        long timeMs) {
     public static CommandResult decode(ResultDecoder result) {
         return new CommandResult(
                 result.sequence(),
@@ -28,7 +30,8 @@ public record CommandResult(
                 result.orderId(),
                 result.filledLots(),
                 result.remainingLots(),
-                result.value());
+                result.value(),
+                result.timeMs());
     }
 
     public boolean isOk() {

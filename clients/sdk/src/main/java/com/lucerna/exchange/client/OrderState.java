@@ -1,14 +1,26 @@
 package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
-/** One order of an account. */
+/**
+ * One order of an account. A time that is unknown is 0. An older exchange reports none of the fields from {@code
+ * updateTimeMs} on, and their enums are then {@code NULL_VAL}.
+ *
+ * @param updateTimeMs the log time of the order's last event
+ * @param reason why the order closed or had this event; {@code PLACED} in a query if it is open or that is unknown
+ * @param requestedLots the quantity that a reduce-only order with a client order id was placed with, and otherwise 0
+ */
 public record OrderState(
         long orderId,
         String clientOrderId,
@@ -25,14 +37,20 @@ public record OrderState(
         long filledNotional,
         long triggerPriceTicks,
         long expireTimeMs,
-        long createTimeMs) {
+        long createTimeMs,
+        long updateTimeMs,
+        OrderReason reason,
+        long requestedLots,
+        SelfTradeMode selfTradeMode,
+        TriggerKind triggerKind,
+        boolean hasTriggered) {
     /** Returns this order with another price and total quantity. */
     public OrderState withTerms(long newPriceTicks, long newQuantityLots) {
-        return createCopy(orderId, status, newPriceTicks, newQuantityLots, filledLots, filledNotional);
+        return createCopy(orderId, status, newPriceTicks, newQuantityLots, filledLots, filledNotional, updateTimeMs);
     }
 
     public OrderState withExecution(OrderStatus newStatus, long newFilledLots, long newFilledNotional) {
-        return createCopy(orderId, newStatus, priceTicks, quantityLots, newFilledLots, newFilledNotional);
+        return createCopy(orderId, newStatus, priceTicks, quantityLots, newFilledLots, newFilledNotional, updateTimeMs);
     }
 
     /** Returns this order as the result of placing, amending or cancelling it describes it. */
@@ -40,11 +58,18 @@ public record OrderState(
         long totalLots =
                 result.status() == OrderStatus.CANCELLED ? quantityLots : result.filledLots() + result.remainingLots();
         return createCopy(
-                result.orderId(), result.status(), priceTicks, totalLots, result.filledLots(), result.value());
+                result.orderId(),
+                result.status(),
+                priceTicks,
+                totalLots,
+                result.filledLots(),
+                result.value(),
+                result.timeMs());
     }
 
+    /** An order that gets its id here is created at {@code timeMs}. */
     private OrderState createCopy(
-            long id, OrderStatus newStatus, long price, long quantity, long filled, long notional) {
+            long id, OrderStatus newStatus, long price, long quantity, long filled, long notional, long timeMs) {
         return new OrderState(
                 id,
                 clientOrderId,
@@ -61,7 +86,40 @@ public record OrderState(
                 notional,
                 triggerPriceTicks,
                 expireTimeMs,
-                createTimeMs);
+                id == orderId ? createTimeMs : timeMs,
+                timeMs,
+                reason,
+                requestedLots,
+                selfTradeMode,
+                triggerKind,
+                hasTriggered);
+    }
+
+    /** Returns the order after an event, which omits its creation time, requested lots and self-trade mode. */
+    public static OrderState decodeEvent(OrderEventDecoder event) {
+        return new OrderState(
+                event.orderId(),
+                event.clientOrderId(),
+                event.marketId(),
+                event.side(),
+                event.timeInForce(),
+                event.flags().postOnly(),
+                event.flags().reduceOnly(),
+                event.flags().market(),
+                event.status(),
+                event.priceTicks(),
+                event.quantityLots(),
+                event.filledLots(),
+                event.filledNotional(),
+                event.triggerPriceTicks(),
+                event.expireTimeMs(),
+                0,
+                event.timeMs(),
+                event.reason(),
+                0,
+                SelfTradeMode.NULL_VAL,
+                event.triggerKind(),
+                event.hasTriggered() == Flag.YES);
     }
 
     /** Adds the orders of an {@code OrdersReply} to {@code orders}, and returns the next cursor, empty at the end. */
@@ -84,7 +142,13 @@ public record OrderState(
                     order.filledNotional(),
                     order.triggerPriceTicks(),
                     order.expireTimeMs(),
-                    order.createTimeMs()));
+                    order.createTimeMs(),
+                    order.updateTimeMs(),
+                    order.reason(),
+                    order.requestedLots(),
+                    order.selfTrade(),
+                    order.triggerKind(),
+                    order.hasTriggered() == Flag.YES));
         }
         byte[] cursor = new byte[reply.cursorLength()];
         reply.getCursor(cursor, 0, cursor.length);

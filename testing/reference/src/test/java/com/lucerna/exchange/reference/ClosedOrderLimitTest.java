@@ -18,25 +18,18 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The cap on known closed orders. It takes a million orders, so only the production engine runs it. */
+/** How many closed orders stay known. It takes millions of orders, so only the production engine runs it. */
 final class ClosedOrderLimitTest {
     private static final int ACCOUNT_ID = 2;
     private static final int MAX_CLOSED_ORDERS = 1 << 20;
 
     @Test
-    void oldestClosedOrderIsForgottenAtTheCapAfterARestore() {
+    void oldestClosedOrderIsForgottenAtTheCapUnderRulesVersion2() {
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        executor.setRulesVersion(2);
         try (var driver = new ExchangeDriver(executor)) {
-            driver.createTrader(ACCOUNT_ID, 1_000_000_000);
-            driver.administerExchange(new MarketParameters(1).encodeCommand());
-            driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
-            for (int index = 0; index < MAX_CLOSED_ORDERS; index += Limits.MAX_COMMANDS_PER_FRAME) {
-                List<EncodedMessage> frame = IntStream.range(index, index + Limits.MAX_COMMANDS_PER_FRAME)
-                        .mapToObj(ClosedOrderLimitTest::encodeImmediateOrder)
-                        .toList();
-                driver.executeInputs(driver.encodeNextRequests(ACCOUNT_ID, frame));
-                driver.takeOutputs();
-            }
+            openMarket(driver);
+            placeOrders(driver, 0, MAX_CLOSED_ORDERS);
             assertThat(executor.restoreFromSnapshot()).hasSizeGreaterThan(10);
 
             assertThat(driver.sendCommand(ACCOUNT_ID, encodeImmediateOrder(0)).code())
@@ -48,6 +41,50 @@ final class ClosedOrderLimitTest {
                     .isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
             assertThat(driver.sendCommand(ACCOUNT_ID, encodeImmediateOrder(0)).code())
                     .isEqualTo(ResultCode.OK);
+        }
+    }
+
+    @Test
+    void laterOrdersNeverEndTheRetention() {
+        var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        try (var driver = new ExchangeDriver(executor)) {
+            openMarket(driver);
+            // These are forgotten, so that the ring of closed orders has wrapped when it grows.
+            int firstNumber = Limits.MAX_COMMANDS_PER_FRAME;
+            placeOrders(driver, 0, firstNumber);
+            IntStream.range(0, 10).forEach(_ -> driver.advanceTime(1_000));
+            int endNumber = 2 * firstNumber + 2 * MAX_CLOSED_ORDERS;
+            placeOrders(driver, firstNumber, endNumber);
+            List<Integer> samples = List.of(firstNumber, 2 * MAX_CLOSED_ORDERS, endNumber - 1);
+
+            for (int number : samples) {
+                assertThat(driver.sendCommand(ACCOUNT_ID, encodeImmediateOrder(number))
+                                .code())
+                        .isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+            }
+            IntStream.range(0, 3_100).forEach(_ -> driver.advanceTime(10));
+            driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
+            for (int number : samples) {
+                assertThat(driver.sendCommand(ACCOUNT_ID, encodeImmediateOrder(number))
+                                .code())
+                        .isEqualTo(ResultCode.OK);
+            }
+        }
+    }
+
+    private static void openMarket(ExchangeDriver driver) {
+        driver.createTrader(ACCOUNT_ID, 1_000_000_000);
+        driver.administerExchange(new MarketParameters(1).encodeCommand());
+        driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
+    }
+
+    private static void placeOrders(ExchangeDriver driver, int firstNumber, int endNumber) {
+        for (int number = firstNumber; number < endNumber; number += Limits.MAX_COMMANDS_PER_FRAME) {
+            List<EncodedMessage> frame = IntStream.range(number, number + Limits.MAX_COMMANDS_PER_FRAME)
+                    .mapToObj(ClosedOrderLimitTest::encodeImmediateOrder)
+                    .toList();
+            driver.executeInputs(driver.encodeNextRequests(ACCOUNT_ID, frame));
+            driver.takeOutputs();
         }
     }
 

@@ -95,7 +95,7 @@ final class LimitsTest extends ScenarioSupport {
         assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(1200 - 16);
         assertThat(driver.drainPendingWork()).isEqualTo(1200 / 16 - 1);
 
-        driver.advanceTime(10_000);
+        IntStream.range(0, 10).forEach(_ -> driver.advanceTime(1_000));
         long knownCount = IntStream.range(0, 1200)
                 .filter(index -> executor.answerQuery(A, Queries.encodeOrder(0, "c" + index))
                                 .decodeAs(OrdersReplyDecoder.class)

@@ -21,6 +21,7 @@ import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Output;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -181,7 +182,7 @@ final class MatchingScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isEqualTo(5);
         assertThat(describeBook()).isEqualTo("| 15@100");
 
-        driver.advanceTime(10_000);
+        IntStream.range(0, 10).forEach(_ -> driver.advanceTime(1_000));
         assertThat(driver.sendCommand(A, order.encodeCommand()).code()).isEqualTo(ResultCode.OK);
     }
 

@@ -104,4 +104,27 @@ public sealed interface Field {
             UnsafeApi.copyMemory(value, UnsafeApi.arrayBaseOffset(byte[].class), null, record + offset, length);
         }
     }
+
+    /** An unsigned integer of 6 bytes. As a time in milliseconds it reaches the year 10889. */
+    record Uint48(String name, int offset) implements Field {
+        static final int BYTES = 6;
+
+        public long get(long record) {
+            return readValue(record + offset);
+        }
+
+        public void set(long record, long value) {
+            writeValue(record + offset, value);
+        }
+
+        static long readValue(long address) {
+            return Integer.toUnsignedLong(UnsafeApi.getInt(address))
+                    | (long) UnsafeApi.getChar(address + Integer.BYTES) << Integer.SIZE;
+        }
+
+        static void writeValue(long address, long value) {
+            UnsafeApi.putInt(address, (int) value);
+            UnsafeApi.putChar(address + Integer.BYTES, (char) (value >>> Integer.SIZE));
+        }
+    }
 }

@@ -45,6 +45,10 @@ public final class Layout {
         return addField(new Field.Int64(fieldName, allocateBytes(Long.BYTES, Long.BYTES)));
     }
 
+    public Field.Uint48 addUint48(String fieldName) {
+        return addField(new Field.Uint48(fieldName, allocateBytes(Field.Uint48.BYTES, Integer.BYTES)));
+    }
+
     public Field.Int32 addInt32(String fieldName) {
         return addField(new Field.Int32(fieldName, allocateBytes(Integer.BYTES, Integer.BYTES)));
     }

@@ -149,6 +149,7 @@ public final class RecordCodec {
     private static long readInteger(long address, int width) {
         return switch (width) {
             case Long.BYTES -> UnsafeApi.getLong(address);
+            case Field.Uint48.BYTES -> Field.Uint48.readValue(address);
             case Integer.BYTES -> UnsafeApi.getInt(address);
             case Short.BYTES -> UnsafeApi.getChar(address);
             default -> UnsafeApi.getByte(address) & 0xFF;
@@ -159,6 +160,7 @@ public final class RecordCodec {
     private static boolean writeInteger(long address, int width, long value) {
         switch (width) {
             case Long.BYTES -> UnsafeApi.putLong(address, value);
+            case Field.Uint48.BYTES -> Field.Uint48.writeValue(address, value);
             case Integer.BYTES -> UnsafeApi.putInt(address, (int) value);
             case Short.BYTES -> UnsafeApi.putChar(address, (char) value);
             default -> UnsafeApi.putByte(address, (byte) value);
@@ -210,6 +212,7 @@ public final class RecordCodec {
     private static int getWidth(Field field) {
         return switch (field) {
             case Field.Int64 _ -> Long.BYTES;
+            case Field.Uint48 _ -> Field.Uint48.BYTES;
             case Field.Int32 _ -> Integer.BYTES;
             case Field.Uint32 _ -> throw new IllegalArgumentException("field=" + field + " is for derived state only");
             case Field.Uint16 _ -> Short.BYTES;

@@ -79,7 +79,7 @@ final class OrderLoader implements AutoCloseable {
                 && OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID);
         buffer.checkField(isValid, "orderId", OrderRecord.ORDER_ID.get(order));
         state.knownOrders.indexOrder(order);
-        state.knownOrders.retainClosedOrder(order);
+        state.knownOrders.appendClosedOrder(order);
     }
 
     void loadCondition(long source) {

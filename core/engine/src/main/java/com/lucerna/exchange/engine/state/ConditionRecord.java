@@ -1,11 +1,12 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
 import java.util.List;
 
-/** The fields that only orders with a trigger, an expiry or the reduce-only flag need. */
+/** The fields that only orders with a trigger, an expiry, the reduce-only flag or a late update need. */
 public final class ConditionRecord {
     public static final Layout LAYOUT = new Layout("order condition", 64);
 
@@ -13,15 +14,25 @@ public final class ConditionRecord {
     public static final Field.Int64 EXPIRE_TIME_MS = LAYOUT.addInt64("expireTimeMs");
     public static final Field.Int32 TRIGGER_PRICE_TICKS = LAYOUT.addInt32("triggerPriceTicks");
     public static final Field.Uint8 TRIGGER_KIND = LAYOUT.addUint8("triggerKind");
+
+    /** The quantity that a reduce-only order with a client order id was placed with. It identifies a retry after a cut. */
+    public static final Field.Int32 REQUESTED_LOTS = LAYOUT.addInt32("requestedLots");
+
+    /** See {@link LastOrderEvents}. */
+    static final Field.Int64 UPDATE_TIME_MS = LAYOUT.addInt64("updateTimeMs");
     /** Derived: the index of the position's next resting reduce-only order. */
     static final Field.Int32 NEXT_REDUCE_ONLY = LAYOUT.addInt32("nextReduceOnly");
 
-    public static final RecordCodec CODEC =
-            new RecordCodec(List.of(ORDER_ID, EXPIRE_TIME_MS, TRIGGER_KIND, TRIGGER_PRICE_TICKS));
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+                    ORDER_ID, EXPIRE_TIME_MS, TRIGGER_KIND, TRIGGER_PRICE_TICKS, REQUESTED_LOTS, UPDATE_TIME_MS))
+            .introduceFields(RulesVersion.V3, REQUESTED_LOTS, UPDATE_TIME_MS);
 
     private ConditionRecord() {}
 
     public static boolean hasEncodedState(long condition) {
-        return EXPIRE_TIME_MS.get(condition) != 0 || TRIGGER_KIND.get(condition) != 0;
+        return EXPIRE_TIME_MS.get(condition) != 0
+                || TRIGGER_KIND.get(condition) != 0
+                || REQUESTED_LOTS.get(condition) != 0
+                || UPDATE_TIME_MS.get(condition) != 0;
     }
 }

@@ -10,7 +10,11 @@ public final class EngineLimits {
     public static final long MAX_NOTIONAL = 1L << 53;
     public static final int DEFAULT_MAX_OPEN_ORDERS = 100_000;
     public static final int MAX_OPEN_ORDERS = 1 << 28;
+
+    /** Before rules version 3, the oldest closed order is forgotten beyond this count. */
     public static final int MAX_CLOSED_ORDERS = 1 << 20;
+
+    public static final int MAX_KNOWN_ORDERS = MAX_OPEN_ORDERS + MAX_CLOSED_ORDERS;
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
     public static final int MAX_SESSIONS_PER_KEY = 256;
     public static final int MAX_KEYS = 1 << 20;

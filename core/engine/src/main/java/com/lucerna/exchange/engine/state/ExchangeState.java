@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
@@ -26,8 +27,9 @@ public final class ExchangeState {
     private final Table treeNodes = SortedIndex.createNodeTable(store, MAX_TREE_NODE_COUNT);
 
     public final Accounts accounts = new Accounts(store);
-    public final KnownOrders knownOrders = new KnownOrders(store);
-    public final OpenOrders openOrders = new OpenOrders(store, knownOrders, accounts, treeNodes);
+    public final KnownOrders knownOrders = new KnownOrders(store, global, () -> hasRules(RulesVersion.V3));
+    public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
+    public final OpenOrders openOrders = new OpenOrders(store, knownOrders, lastOrderEvents, accounts, treeNodes);
     public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
@@ -51,6 +53,8 @@ public final class ExchangeState {
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < this.rulesVersion) {
+            knownOrders.clearLaterFields();
+            sessions.results.clearTimes();
             globalTable.prepareWrite(global);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -34,7 +35,14 @@ public final class GlobalRecord {
     public static final Field.Bytes ADMIN_PUBLIC_KEY = LAYOUT.addBytes("adminPublicKey", Genesis.PUBLIC_KEY_LENGTH);
     public static final Field.Bytes EXCHANGE_ID = LAYOUT.addBytes("exchangeId", Genesis.MAX_EXCHANGE_ID_LENGTH);
 
-    public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields());
+    /** The log time that has not counted as {@link ServiceClock service time}. */
+    static final Field.Int64 OUTAGE_MS = LAYOUT.addInt64("outageMs");
+
+    /** The id of the first order placed under rules version 3, or 0 before the first batch under it. */
+    static final Field.Int64 FIRST_TRACKED_ORDER_ID = LAYOUT.addInt64("firstTrackedOrderId");
+
+    public static final RecordCodec CODEC =
+            new RecordCodec(LAYOUT.getFields()).introduceFields(RulesVersion.V3, OUTAGE_MS, FIRST_TRACKED_ORDER_ID);
 
     private GlobalRecord() {}
 }

@@ -9,12 +9,19 @@ import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import java.util.function.BooleanSupplier;
 import org.agrona.UnsafeApi;
 
 /** The records of all known orders, their indexes by id and by client order id, and the FIFO of closed orders. */
 public final class KnownOrders {
-    private static final int MAX_RECORD_COUNT = EngineLimits.MAX_OPEN_ORDERS + EngineLimits.MAX_CLOSED_ORDERS + 2;
-    private static final int CLOSED_RING_SIZE = 2 * EngineLimits.MAX_CLOSED_ORDERS;
+    private static final int MAX_RECORD_COUNT = EngineLimits.MAX_KNOWN_ORDERS + 2;
+    private static final int INITIAL_RING_SIZE = 2 * EngineLimits.MAX_CLOSED_ORDERS;
+    private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
+    private static final int BASE_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
+
+    /** Less than the length of a placement, so that batches of any size forget orders faster than they add them. */
+    private static final int INPUT_BYTES_PER_FORGOTTEN_ORDER = 16;
+
     private static final int PREFETCH_GROUP_SIZE = 32;
 
     public final Table table;
@@ -22,12 +29,15 @@ public final class KnownOrders {
     public final SequentialIdIndex orderById;
 
     private final HashIndex orderByClientId;
+    private final long global;
+    private final BooleanSupplier hasRulesV3;
     private final long hashSeed;
     private final Prefetcher prefetcher = new Prefetcher();
 
     /** The indexes of the closed orders, oldest first from {@link #oldestClosedSlot}. */
     private final Region closedRing;
 
+    private int ringSize = INITIAL_RING_SIZE;
     private int oldestClosedSlot;
 
     /** How many of the oldest closed orders have been prefetched. */
@@ -35,14 +45,16 @@ public final class KnownOrders {
 
     private int closedCount;
 
-    KnownOrders(Store store) {
+    KnownOrders(Store store, long global, BooleanSupplier hasRulesV3) {
+        this.global = global;
+        this.hasRulesV3 = hasRulesV3;
         table = new Table(store, OrderRecord.LAYOUT, MAX_RECORD_COUNT);
         conditions = new Table(store, ConditionRecord.LAYOUT, MAX_RECORD_COUNT);
         orderById =
                 new SequentialIdIndex(store, table, OrderRecord.ORDER_ID, OrderRecord.ID_CHAIN_NEXT, MAX_RECORD_COUNT);
         orderByClientId = new HashIndex(store, "client order id index", MAX_RECORD_COUNT);
         hashSeed = store.getHashSeed();
-        closedRing = store.createRegion("closed orders", (long) CLOSED_RING_SIZE * Integer.BYTES);
+        closedRing = store.createRegion("closed orders", 2L * Integer.highestOneBit(MAX_RECORD_COUNT) * Integer.BYTES);
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -86,16 +98,40 @@ public final class KnownOrders {
         }
     }
 
-    /** Appends an indexed, closed order to the FIFO, and forgets the oldest if the FIFO is full. */
-    public void retainClosedOrder(long order) {
+    /** Starts the retention of an indexed, writable order that closes now. */
+    void retainClosedOrder(long order) {
+        OrderRecord.CLOSE_TIME_MS.set(order, ServiceClock.getServiceTimeMs(global));
+        appendClosedOrder(order);
+        if (closedCount > EngineLimits.MAX_CLOSED_ORDERS && !hasRulesV3.getAsBoolean()) {
+            forgetOldestClosedOrder();
+        }
+    }
+
+    /** Appends an indexed, closed order to the FIFO. */
+    public void appendClosedOrder(long order) {
+        if (closedCount == ringSize) {
+            growRing();
+        }
         if (closedCount > 0) {
             OrderRecord.ACCOUNT_NEXT.set(getClosedOrder(closedCount - 1), table.getIndex(order));
         }
         closedRing.ensureUsed(getClosedOffset(closedCount) + Integer.BYTES);
         UnsafeApi.putInt(closedRing.getAddress() + getClosedOffset(closedCount), table.getIndex(order));
-        if (++closedCount > EngineLimits.MAX_CLOSED_ORDERS) {
-            forgetOldestClosedOrder();
-        }
+        closedCount++;
+    }
+
+    /** Doubles a full ring, by moving the slots before the oldest one to its end. */
+    private void growRing() {
+        long ringBytes = (long) ringSize * Integer.BYTES;
+        long wrappedBytes = (long) oldestClosedSlot * Integer.BYTES;
+        closedRing.ensureUsed(ringBytes + wrappedBytes);
+        UnsafeApi.copyMemory(closedRing.getAddress(), closedRing.getAddress() + ringBytes, wrappedBytes);
+        ringSize *= 2;
+    }
+
+    /** Returns whether a new order must be rejected, since no closed order is forgotten early to make room for it. */
+    public boolean isFull() {
+        return table.getRecordCount() >= EngineLimits.MAX_KNOWN_ORDERS && hasRulesV3.getAsBoolean();
     }
 
     public int getClosedCount() {
@@ -107,13 +143,41 @@ public final class KnownOrders {
         return closedCount == 0 ? NO_INDEX : table.getIndex(getClosedOrder(0));
     }
 
-    /** Forgets up to {@code maxCount} orders that closed at or before {@code closeTimeMs}. */
-    public void forgetClosedOrders(long closeTimeMs, int maxCount) {
+    /** Forgets one slice of the closed orders whose retention has ended. */
+    public void forgetClosedOrders(int inputBytes) {
+        long closeTimeMs = ServiceClock.getServiceTimeMs(global) - CLOSED_ORDER_RETENTION_MS;
+        int maxCount = BASE_FORGOTTEN_ORDERS_PER_BATCH
+                + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
         for (int i = 0; i < maxCount && closedCount > 0; i++) {
             if (OrderRecord.CLOSE_TIME_MS.get(getClosedOrder(0)) > closeTimeMs) {
                 return;
             }
             forgetOldestClosedOrder();
+        }
+    }
+
+    /** Prepares a return to rules version 2: clears the later fields, and converts close times to log time. */
+    void clearLaterFields() {
+        for (int index = 1; index < table.getIndexLimit(); index++) {
+            long order = table.getRecord(index);
+            if (OrderRecord.UPDATE_AGE.get(order) != 0) {
+                table.prepareWrite(order);
+                OrderRecord.UPDATE_AGE.set(order, 0);
+            }
+        }
+        for (int index = 1; index < conditions.getIndexLimit(); index++) {
+            long condition = conditions.getRecord(index);
+            if (ConditionRecord.REQUESTED_LOTS.get(condition) != 0
+                    || ConditionRecord.UPDATE_TIME_MS.get(condition) != 0) {
+                conditions.prepareWrite(condition);
+                ConditionRecord.REQUESTED_LOTS.set(condition, 0);
+                ConditionRecord.UPDATE_TIME_MS.set(condition, 0);
+            }
+        }
+        for (int distance = 0; distance < closedCount; distance++) {
+            table.prepareWrite(getClosedOrder(distance));
+            OrderRecord.CLOSE_CAUSE.set(getClosedOrder(distance), 0);
+            OrderRecord.CLOSE_TIME_MS.add(getClosedOrder(distance), GlobalRecord.OUTAGE_MS.get(global));
         }
     }
 
@@ -138,7 +202,7 @@ public final class KnownOrders {
         }
         prefetchedCount--;
         long order = getClosedOrder(0);
-        oldestClosedSlot = (oldestClosedSlot + 1) % CLOSED_RING_SIZE;
+        oldestClosedSlot = (oldestClosedSlot + 1) & (ringSize - 1);
         closedCount--;
         orderById.removeRecord(order);
         orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
@@ -161,7 +225,7 @@ public final class KnownOrders {
     }
 
     private long getClosedOffset(int distance) {
-        return (long) ((oldestClosedSlot + distance) & (CLOSED_RING_SIZE - 1)) * Integer.BYTES;
+        return (long) ((oldestClosedSlot + distance) & (ringSize - 1)) * Integer.BYTES;
     }
 
     private int computeClientIdHash(long order) {

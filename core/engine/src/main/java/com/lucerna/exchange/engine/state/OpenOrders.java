@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
  */
 public final class OpenOrders {
     private final KnownOrders knownOrders;
+    private final LastOrderEvents lastEvents;
     private final Table orders;
     private final SequentialIdIndex orderById;
     private final long ordersAddress;
@@ -32,7 +33,8 @@ public final class OpenOrders {
 
     private int openCount;
 
-    OpenOrders(Store store, KnownOrders knownOrders, Accounts accounts, Table treeNodes) {
+    OpenOrders(Store store, KnownOrders knownOrders, LastOrderEvents lastEvents, Accounts accounts, Table treeNodes) {
+        this.lastEvents = lastEvents;
         this.knownOrders = knownOrders;
         this.accounts = accounts;
         orders = knownOrders.table;
@@ -87,6 +89,11 @@ public final class OpenOrders {
         return OrderRecord.isOpen(order) && isVoided(order)
                 ? OrderRecord.STATUS_CANCELLED
                 : OrderRecord.getStatus(order);
+    }
+
+    /** Returns the reason of the mass cancel that covers a voided order. */
+    public OrderReason getVoidReason(long order) {
+        return OrderReason.get((short) PositionRecord.getVoidReason(getPosition(order), OrderRecord.getSide(order)));
     }
 
     public long getNextExpiryMs() {
@@ -203,7 +210,8 @@ public final class OpenOrders {
     }
 
     /** Closes an open or executing order. Unless it has a client order id, its record is freed. */
-    public void closeOrder(long order, Market market, int status, long nowMs) {
+    public void closeOrder(long order, Market market, int status, OrderReason reason) {
+        int closeCause = lastEvents.packCloseCause(order, reason);
         boolean isIndexed = OrderRecord.getStatus(order) != OrderRecord.STATUS_NONE;
         orders.prepareWrite(order);
         if (isIndexed) {
@@ -211,7 +219,8 @@ public final class OpenOrders {
         }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
             OrderRecord.setStatus(order, status);
-            OrderRecord.CLOSE_TIME_MS.set(order, nowMs);
+
+            OrderRecord.CLOSE_CAUSE.set(order, closeCause);
             if (!isIndexed) {
                 knownOrders.indexOrder(order);
             }

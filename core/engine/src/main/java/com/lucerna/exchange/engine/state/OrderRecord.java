@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -7,6 +8,7 @@ import com.lucerna.exchange.engine.memory.RecordCodec;
 import com.lucerna.exchange.engine.memory.RecordType;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -39,18 +41,27 @@ public final class OrderRecord {
     public static final Field.Int32 ID_CHAIN_NEXT = LAYOUT.addInt32("idChainNext");
 
     public static final Field.Int64 PRIORITY = LAYOUT.addInt64("priority");
-    /** Replaces the priority when the order closes. */
+    /** In {@link ServiceClock service time}. It replaces the priority when the order closes. */
     public static final Field.Int64 CLOSE_TIME_MS = new Field.Int64("closeTimeMs", PRIORITY.offset());
 
-    public static final Field.Int64 CREATE_TIME_MS = LAYOUT.addInt64("createTimeMs");
+    public static final Field.Uint48 CREATE_TIME_MS = LAYOUT.addUint48("createTimeMs");
+
+    /** See {@link LastOrderEvents}. */
+    static final Field.Uint16 UPDATE_AGE = LAYOUT.addUint16("updateAge");
+
     public static final Field.Int64 FILLED_NOTIONAL = LAYOUT.addInt64("filledNotional");
     public static final Field.Bytes CLIENT_ORDER_ID =
             LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
     /** The index of the {@link ConditionRecord}, if there is one. */
     public static final Field.Int32 CONDITION = LAYOUT.addInt32("condition");
 
-    public static final RecordCodec OPEN_CODEC = createCodec(PRIORITY);
-    public static final RecordCodec CLOSED_CODEC = createCodec(CLOSE_TIME_MS);
+    /** See {@link LastOrderEvents}. It replaces a link when the order closes, and is small enough to prefetch through. */
+    static final Field.Int32 CLOSE_CAUSE = new Field.Int32("closeCause", ACCOUNT_PREVIOUS.offset());
+
+    public static final RecordCodec OPEN_CODEC =
+            createCodec(PRIORITY, UPDATE_AGE).introduceFields(RulesVersion.V3, UPDATE_AGE);
+    public static final RecordCodec CLOSED_CODEC = createCodec(CLOSE_TIME_MS, UPDATE_AGE, CLOSE_CAUSE)
+            .introduceFields(RulesVersion.V3, UPDATE_AGE, CLOSE_CAUSE);
 
     // The wire values of OrderStatus. NONE marks a new order that is still executing and is in no index yet.
     public static final int STATUS_NONE = 0;
@@ -62,7 +73,7 @@ public final class OrderRecord {
     public static final int POST_ONLY = 1 << 3;
     public static final int REDUCE_ONLY = 1 << 4;
     public static final int MARKET_ORDER = 1 << 5;
-    /** This bit and the next spare most orders a read of their second cache line. */
+    /** This bit and the next spare matching a read of the second cache line. */
     public static final int HAS_CLIENT_ORDER_ID = 1 << 11;
 
     public static final int HAS_EXPIRY = 1 << 12;
@@ -139,8 +150,8 @@ public final class OrderRecord {
         ATTRIBUTES.set(order, (ATTRIBUTES.get(order) & ~(7 << STATUS_SHIFT)) | status << STATUS_SHIFT);
     }
 
-    private static RecordCodec createCodec(Field lastField) {
-        return new RecordCodec(List.of(
+    private static RecordCodec createCodec(Field... lastFields) {
+        List<Field> fields = new ArrayList<>(List.of(
                 ORDER_ID,
                 ACCOUNT_ID,
                 MARKET_ID,
@@ -150,7 +161,8 @@ public final class OrderRecord {
                 FILLED_LOTS,
                 FILLED_NOTIONAL,
                 CREATE_TIME_MS,
-                CLIENT_ORDER_ID,
-                lastField));
+                CLIENT_ORDER_ID));
+        fields.addAll(List.of(lastFields));
+        return new RecordCodec(fields);
     }
 }

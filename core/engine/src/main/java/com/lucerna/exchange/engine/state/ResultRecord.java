@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -18,16 +19,27 @@ public final class ResultRecord {
     public static final Field.Int64 VALUE = LAYOUT.addInt64("value");
     public static final Field.Int32 FILLED_LOTS = LAYOUT.addInt32("filledLots");
     public static final Field.Int32 REMAINING_LOTS = LAYOUT.addInt32("remainingLots");
+    public static final Field.Uint48 TIME_MS = LAYOUT.addUint48("timeMs");
     public static final Field.Uint8 CODE = LAYOUT.addUint8("code");
     public static final Field.Uint8 STATUS = LAYOUT.addUint8("status");
 
-    /** The word of the code and the status. Its top byte is always 0. */
-    static final Field.Int64 OUTCOME = new Field.Int64("outcome", CODE.offset());
+    /** The word of the time, the code and the status. */
+    static final Field.Int64 OUTCOME = new Field.Int64("outcome", TIME_MS.offset());
 
     static final int SLOT_BYTES = LAYOUT.getRecordBytes() - SEQUENCE.offset();
 
-    public static final RecordCodec CODEC = new RecordCodec(
-            List.of(SESSION_ID, SEQUENCE, POSITION, CODE, STATUS, ORDER_ID, FILLED_LOTS, REMAINING_LOTS, VALUE));
+    public static final RecordCodec CODEC = new RecordCodec(List.of(
+                    SESSION_ID,
+                    SEQUENCE,
+                    POSITION,
+                    CODE,
+                    STATUS,
+                    ORDER_ID,
+                    FILLED_LOTS,
+                    REMAINING_LOTS,
+                    VALUE,
+                    TIME_MS))
+            .introduceFields(RulesVersion.V3, TIME_MS);
 
     private ResultRecord() {}
 

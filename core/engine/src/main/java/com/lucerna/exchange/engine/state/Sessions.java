@@ -14,6 +14,7 @@ public final class Sessions {
 
     private final long sessionsAddress;
     private int keyCount;
+    private int connectedCount;
 
     Sessions(Store store) {
         keys = new Table(store, KeyRecord.LAYOUT, EngineLimits.MAX_ID);
@@ -52,6 +53,16 @@ public final class Sessions {
 
     public int getSessionCount() {
         return table.getRecordCount();
+    }
+
+    public boolean hasConnectedSession() {
+        return connectedCount > 0;
+    }
+
+    /** Marks a writable session as connected or not. */
+    public void setConnected(long session, boolean isConnected) {
+        connectedCount += (isConnected ? 1 : 0) - SessionRecord.IS_CONNECTED.get(session);
+        SessionRecord.IS_CONNECTED.set(session, isConnected ? 1 : 0);
     }
 
     public long findSession(int sessionId) {

@@ -154,10 +154,21 @@ public final class StoredResults {
         int firstSlot = confirmedSequence >= SessionRecord.LAST_SEQUENCE.get(session)
                 ? 0
                 : SessionRecord.END_RESULT_SLOT.get(session);
-        for (int slot = firstSlot, endSlot = Math.min(firstSlot + commandCount, SLOTS_PER_BLOCK);
+        // The line in which a slot ends is at the latest the one with the next slot's position.
+        for (int slot = firstSlot, endSlot = Math.min(firstSlot + commandCount + 1, SLOTS_PER_BLOCK);
                 slot < endSlot;
                 slot++) {
-            Prefetcher.touchField(getResult(lastBlock, slot), ResultRecord.OUTCOME);
+            Prefetcher.touchField(getResult(lastBlock, slot), ResultRecord.POSITION);
+        }
+    }
+
+    /** Prepares a return to rules version 2, which stores no times. */
+    void clearTimes() {
+        for (int index = 1; index < blocks.getIndexLimit(); index++) {
+            blocks.prepareWrite(getBlock(index));
+            for (int slot = 0; slot < SLOTS_PER_BLOCK; slot++) {
+                ResultRecord.TIME_MS.set(getResult(getBlock(index), slot), 0);
+            }
         }
     }
 

@@ -2,9 +2,11 @@ package com.lucerna.exchange.engine.trading;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.ServiceClock;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
@@ -17,9 +19,6 @@ import org.agrona.DirectBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
 public final class BatchExecutor {
-    private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
-    private static final int MAX_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
-
     private final ExchangeState state;
     private final InputBuffer input;
     private final EventWriter events;
@@ -72,7 +71,10 @@ public final class BatchExecutor {
         events.setOutput(output);
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
-        GlobalRecord.TIME_MS.set(state.global, Math.max(timeMs, state.getNowMs()));
+        ServiceClock.advanceTime(state, timeMs);
+        if (state.hasRules(RulesVersion.V3)) {
+            state.lastOrderEvents.startTracking();
+        }
 
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
@@ -82,8 +84,7 @@ public final class BatchExecutor {
         remover.removeDueOrders(length);
         triggers.fireDueOrders();
         riskScan.runSlice();
-        state.knownOrders.forgetClosedOrders(
-                state.getNowMs() - CLOSED_ORDER_RETENTION_MS, MAX_FORGOTTEN_ORDERS_PER_BATCH);
+        state.knownOrders.forgetClosedOrders(length);
         events.flushRecords();
     }
 

@@ -98,7 +98,7 @@ final class Connections {
         SessionRecord.CONNECTION_ID.add(session, 1);
         SessionRecord.CONNECTION_NUMBER.set(session, login.connectionNumber());
         SessionRecord.LOGIN_ID.set(session, login.loginId());
-        SessionRecord.IS_CONNECTED.set(session, 1);
+        sessions.setConnected(session, true);
         SessionRecord.SHARD_ID.set(session, shardId);
         SessionRecord.CANCEL_ON_DISCONNECT.set(session, login.cancelOnDisconnectRaw());
         acceptLogin(login, shardId, session);
@@ -132,7 +132,7 @@ final class Connections {
 
     private void markDisconnected(long session, boolean isClean) {
         sessions.table.prepareWrite(session);
-        SessionRecord.IS_CONNECTED.set(session, 0);
+        sessions.setConnected(session, false);
         if (!isClean && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             state.timers.armDisconnectTimer(
                     session, state.getNowMs() + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global));

@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
+import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -109,6 +110,7 @@ final class EventWriter {
         putLong(block + ResultEncoder.filledLotsEncodingOffset(), ResultRecord.FILLED_LOTS.get(record));
         putLong(block + ResultEncoder.remainingLotsEncodingOffset(), ResultRecord.REMAINING_LOTS.get(record));
         putLong(block + ResultEncoder.valueEncodingOffset(), ResultRecord.VALUE.get(record));
+        putLong(block + ResultEncoder.timeMsEncodingOffset(), ResultRecord.TIME_MS.get(record));
     }
 
     /** Returns the event's sequence number. */
@@ -146,7 +148,12 @@ final class EventWriter {
         putLong(block + TradeEventEncoder.timeMsEncodingOffset(), GlobalRecord.TIME_MS.get(global));
     }
 
+    /** Also records the event's time in the order, for queries. */
     void emitOrderEvent(long order, int status, OrderReason reason) {
+        if (reason != OrderReason.PLACED) {
+            state.lastOrderEvents.recordUpdate(order, status);
+        }
+        long condition = state.knownOrders.getCondition(order);
         int accountId = OrderRecord.ACCOUNT_ID.get(order);
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
@@ -169,6 +176,16 @@ final class EventWriter {
         putLong(block + OrderEventEncoder.priceTicksEncodingOffset(), OrderRecord.PRICE_TICKS.get(order));
         putLong(block + OrderEventEncoder.quantityLotsEncodingOffset(), OrderRecord.QUANTITY_LOTS.get(order));
         putLong(block + OrderEventEncoder.filledLotsEncodingOffset(), OrderRecord.FILLED_LOTS.get(order));
+        putLong(block + OrderEventEncoder.timeMsEncodingOffset(), GlobalRecord.TIME_MS.get(global));
+        putLong(block + OrderEventEncoder.filledNotionalEncodingOffset(), OrderRecord.FILLED_NOTIONAL.get(order));
+        putInt(
+                block + OrderEventEncoder.triggerPriceTicksEncodingOffset(),
+                ConditionRecord.TRIGGER_PRICE_TICKS.get(condition));
+        putByte(block + OrderEventEncoder.triggerKindEncodingOffset(), ConditionRecord.TRIGGER_KIND.get(condition));
+        putByte(
+                block + OrderEventEncoder.hasTriggeredEncodingOffset(),
+                state.lastOrderEvents.hasTriggered(order) ? 1 : 0);
+        putLong(block + OrderEventEncoder.expireTimeMsEncodingOffset(), ConditionRecord.EXPIRE_TIME_MS.get(condition));
         putByte(block + OrderEventEncoder.BLOCK_LENGTH, idLength);
         if (idLength > 0) {
             UnsafeApi.copyMemory(id, block + OrderEventEncoder.BLOCK_LENGTH + 1, idLength);

@@ -114,7 +114,7 @@ final class Matcher {
         int status = remainingLots == 0 ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_OPEN;
         events.emitOrderEvent(maker, status, OrderReason.TRADED);
         if (remainingLots == 0) {
-            openOrders.closeOrder(maker, market, status, GlobalRecord.TIME_MS.get(global));
+            openOrders.closeOrder(maker, market, status, OrderReason.TRADED);
         }
         addCounterparty(position);
     }
@@ -194,6 +194,6 @@ final class Matcher {
         }
         events.emitOrderEvent(order, status, reason);
         result.describeOrder(order, status);
-        openOrders.closeOrder(order, market, status, GlobalRecord.TIME_MS.get(global));
+        openOrders.closeOrder(order, market, status, reason);
     }
 }

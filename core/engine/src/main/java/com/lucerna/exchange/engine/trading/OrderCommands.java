@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
@@ -25,6 +26,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 
 /** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
 final class OrderCommands {
+    private final ExchangeState state;
     private final long global;
     private final Markets markets;
     private final Accounts accounts;
@@ -51,6 +53,7 @@ final class OrderCommands {
             OrderRemover remover,
             EventWriter events,
             CommandResult result) {
+        this.state = state;
         global = state.global;
         markets = state.markets;
         accounts = state.accounts;
@@ -227,6 +230,7 @@ final class OrderCommands {
                         >= (maxOpenOrders == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : maxOpenOrders)
                 || openOrders.getOpenCount() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
+                || knownOrders.isFull()
                 || accounts.getCash(Limits.FEE_ACCOUNT_ID) > EngineLimits.BALANCE_LIMIT;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
@@ -236,7 +240,7 @@ final class OrderCommands {
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {
-            long order = createOrder(position, market, clientOrderId);
+            long order = createOrder(message, position, market, clientOrderId);
             openOrders.openOrder(order, market, OrderRecord.STATUS_UNTRIGGERED);
             events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, OrderReason.PLACED);
             result.describeOrder(order, OrderRecord.STATUS_UNTRIGGERED);
@@ -244,12 +248,12 @@ final class OrderCommands {
         }
         ResultCode code = entryChecks.checkEntry(request, position, market);
         if (code == ResultCode.OK) {
-            matcher.executeOrder(createOrder(position, market, clientOrderId), market, OrderReason.PLACED, 0);
+            matcher.executeOrder(createOrder(message, position, market, clientOrderId), market, OrderReason.PLACED, 0);
         }
         return code;
     }
 
-    private long createOrder(long position, Market market, long clientOrderId) {
+    private long createOrder(long message, long position, Market market, long clientOrderId) {
         long order = knownOrders.table.allocateRecord();
         OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(global, 1));
         OrderRecord.ATTRIBUTES.set(order, request.attributes);
@@ -261,6 +265,10 @@ final class OrderCommands {
         OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global));
         if (clientOrderId != NO_RECORD) {
             ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
+            if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0 && state.hasRules(RulesVersion.V3)) {
+                ConditionRecord.REQUESTED_LOTS.set(
+                        knownOrders.claimCondition(order), (int) WireFields.QUANTITY_LOTS.get(message));
+            }
         }
         if (triggerKind != 0 || expireTimeMs != 0) {
             long condition = knownOrders.claimCondition(order);

@@ -12,12 +12,15 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -149,6 +152,7 @@ final class OrderQueries {
             long order = rowOrders[i];
             int attributes = OrderRecord.ATTRIBUTES.get(order);
             long condition = state.knownOrders.getCondition(order);
+            boolean isVoided = OrderRecord.isOpen(order) && state.openOrders.isVoided(order);
             rows.next()
                     .orderId(OrderRecord.ORDER_ID.get(order))
                     .marketId(OrderRecord.MARKET_ID.get(order))
@@ -161,7 +165,16 @@ final class OrderQueries {
                     .filledNotional(OrderRecord.FILLED_NOTIONAL.get(order))
                     .triggerPriceTicks(ConditionRecord.TRIGGER_PRICE_TICKS.get(condition))
                     .expireTimeMs(ConditionRecord.EXPIRE_TIME_MS.get(condition))
-                    .createTimeMs(OrderRecord.CREATE_TIME_MS.get(order));
+                    .createTimeMs(OrderRecord.CREATE_TIME_MS.get(order))
+                    .updateTimeMs(isVoided ? 0 : state.lastOrderEvents.getTimeMs(order))
+                    .requestedLots(ConditionRecord.REQUESTED_LOTS.get(condition))
+                    .reason(
+                            isVoided
+                                    ? state.openOrders.getVoidReason(order)
+                                    : state.lastOrderEvents.getCloseReason(order))
+                    .selfTrade(SelfTradeMode.get((short) OrderRecord.unpackSelfTradeMode(attributes)))
+                    .triggerKind(TriggerKind.get((short) ConditionRecord.TRIGGER_KIND.get(condition)))
+                    .hasTriggered(state.lastOrderEvents.hasTriggered(order) ? Flag.YES : Flag.NO);
             rows.flags()
                     .clear()
                     .postOnly((attributes & OrderRecord.POST_ONLY) != 0)

@@ -44,14 +44,11 @@ final class OrderRemover {
             events.emitBookEvent(market, BookAction.REMOVE, order, OrderRecord.PRICE_TICKS.get(order), 0);
         }
         events.emitOrderEvent(order, OrderRecord.STATUS_CANCELLED, reason);
-        openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, GlobalRecord.TIME_MS.get(global));
+        openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, reason);
     }
 
     void removeVoidedOrExpired(long order, Market market) {
-        OrderReason reason = openOrders.isVoided(order)
-                ? OrderReason.get(
-                        (short) PositionRecord.getVoidReason(openOrders.getPosition(order), OrderRecord.getSide(order)))
-                : OrderReason.EXPIRED;
+        OrderReason reason = openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED;
         removeOrder(order, market, reason);
     }
 

@@ -2,8 +2,10 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.ResultRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.StoredResults;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestSequencer {
     private static final long MAX_FIRST_SEQUENCE = 1L << 62;
 
+    private final ExchangeState state;
     private final long global;
     private final Sessions sessions;
     private final StoredResults results;
@@ -37,6 +40,7 @@ final class RequestSequencer {
             CommandDispatcher dispatcher,
             EventWriter events,
             CommandResult result) {
+        this.state = state;
         global = state.global;
         this.connections = connections;
         this.dispatcher = dispatcher;
@@ -78,6 +82,7 @@ final class RequestSequencer {
             }
             SessionRecord.LAST_SEQUENCE.set(session, sequence);
             long record = results.appendResult(session, sequence, GlobalRecord.POSITION.get(global));
+            ResultRecord.TIME_MS.set(record, state.hasRules(RulesVersion.V3) ? state.getNowMs() : 0);
             result.beginCommand(record);
             result.endCommand(isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, command));
             events.emitResult(shardId, WireFields.SESSION_ID.get(frame), connectionId, record);

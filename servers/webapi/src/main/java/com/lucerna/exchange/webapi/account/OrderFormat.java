@@ -1,54 +1,118 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.market.Market;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Writes orders in the API's vocabulary. */
+/** Writes orders in the API's vocabulary. A value that the exchange did not report is left out. */
 public final class OrderFormat {
     private OrderFormat() {}
 
-    public static ObjectNode formatOrder(OrderState order, Market market, long nowMs) {
-        return Json.createObject()
+    public static ObjectNode formatOrder(OrderState order, Market market) {
+        ObjectNode reply = formatCommonFields(order, market, "time")
                 .put("orderId", order.orderId())
-                .put("symbol", market.getSymbol())
                 .put("status", formatStatus(order))
                 .put("clientOrderId", order.clientOrderId())
-                .put("price", market.formatPrice(order.isMarket() ? 0 : order.priceTicks()))
-                .put("avgPrice", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
                 .put("origQty", market.formatQuantity(order.quantityLots()))
-                .put("executedQty", market.formatQuantity(order.filledLots()))
-                .put("cumQuote", Json.formatCash(order.filledNotional()))
-                .put("timeInForce", formatTimeInForce(order))
                 .put("type", formatType(order))
-                .put("reduceOnly", order.isReduceOnly())
-                .put("side", order.side().name())
-                .put("positionSide", "BOTH")
-                .put("stopPrice", market.formatPrice(order.triggerPriceTicks()))
-                .put("goodTillDate", order.expireTimeMs())
-                .put("time", order.createTimeMs())
-                .put("updateTime", nowMs);
+                .put("origType", formatType(order))
+                .put("stopPrice", market.formatPrice(order.triggerPriceTicks()));
+        return addExecution(reply, market, order.filledLots(), order.filledNotional());
     }
 
+    private static ObjectNode addExecution(ObjectNode reply, Market market, long filledLots, long filledNotional) {
+        String quantity = market.formatQuantity(filledLots);
+        reply.put("executedQty", quantity).put("cumQty", quantity);
+        // Events have no notional before rules version 3.
+        return filledLots > 0 && filledNotional == 0
+                ? reply
+                : reply.put("avgPrice", market.formatAveragePrice(filledNotional, filledLots))
+                        .put("cumQuote", Json.formatCash(filledNotional));
+    }
+
+    /** Writes an order with a trigger as an algo order. It keeps its id when it fires. */
+    public static ObjectNode formatAlgoOrder(OrderState order, Market market) {
+        return formatCommonFields(order, market, "createTime")
+                .put("algoId", order.orderId())
+                .put("clientAlgoId", order.clientOrderId())
+                .put("algoType", "CONDITIONAL")
+                .put("orderType", formatType(order))
+                .put("algoStatus", formatAlgoStatus(order))
+                .put("quantity", market.formatQuantity(order.quantityLots()))
+                .put("triggerPrice", market.formatPrice(order.triggerPriceTicks()))
+                .put("actualOrderId", order.hasTriggered() ? Long.toString(order.orderId()) : "")
+                .put("actualPrice", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
+                .put("actualQty", market.formatQuantity(order.filledLots()));
+    }
+
+    private static ObjectNode formatCommonFields(OrderState order, Market market, String createTimeName) {
+        ObjectNode reply = Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put("side", order.side().name())
+                .put("positionSide", "BOTH")
+                .put("price", market.formatPrice(order.isMarket() ? 0 : order.priceTicks()))
+                .put(
+                        "timeInForce",
+                        order.isPostOnly() ? "GTX" : order.timeInForce().name())
+                .put("reduceOnly", order.isReduceOnly())
+                .put("closePosition", false)
+                .put("workingType", "MARK_PRICE");
+        if (order.timeInForce() != TimeInForce.GTD || order.expireTimeMs() != 0) {
+            reply.put("goodTillDate", order.expireTimeMs());
+        }
+        if (order.createTimeMs() != 0) {
+            reply.put(createTimeName, order.createTimeMs());
+        }
+        return order.updateTimeMs() == 0 ? reply : reply.put("updateTime", order.updateTimeMs());
+    }
+
+    /** {@code CANCELED} is for what the account asked for, and {@code EXPIRED} for what a trading rule ended. */
     static String formatStatus(OrderState order) {
-        boolean isImmediate = order.timeInForce() == TimeInForce.IOC || order.timeInForce() == TimeInForce.FOK;
-        return switch (order.status()) {
-            case FILLED -> "FILLED";
-            case CANCELLED -> isImmediate ? "EXPIRED" : "CANCELED";
-            default -> order.filledLots() > 0 ? "PARTIALLY_FILLED" : "NEW";
+        if (order.status() != OrderStatus.CANCELLED) {
+            return order.status() == OrderStatus.FILLED
+                    ? "FILLED"
+                    : order.filledLots() > 0 ? "PARTIALLY_FILLED" : "NEW";
+        }
+        boolean isImmediate = order.triggerPriceTicks() == 0
+                && (order.isMarket()
+                        || order.timeInForce() == TimeInForce.IOC
+                        || order.timeInForce() == TimeInForce.FOK);
+        return switch (order.reason()) {
+            case CANCEL_REQUESTED, MASS_CANCEL, AMENDED, DEAD_MAN_SWITCH, DISCONNECT -> "CANCELED";
+            // The reason of the closing event is unknown.
+            case NULL_VAL, PLACED -> isImmediate ? "EXPIRED" : "CANCELED";
+            default -> "EXPIRED";
         };
     }
 
-    static String formatTimeInForce(OrderState order) {
-        return order.isPostOnly() ? "GTX" : order.timeInForce().name();
+    private static String formatAlgoStatus(OrderState order) {
+        return switch (order.status()) {
+            case UNTRIGGERED -> "NEW";
+            case OPEN -> "TRIGGERED";
+            case FILLED -> "FINISHED";
+            default ->
+                order.hasTriggered()
+                        ? "FINISHED"
+                        : order.reason() == OrderReason.TRIGGER_REJECTED ? "REJECTED" : formatStatus(order);
+        };
     }
 
-    static String formatType(OrderState order) {
-        if (order.triggerPriceTicks() != 0) {
-            return order.isMarket() ? "STOP_MARKET" : "STOP";
+    private static String formatType(OrderState order) {
+        if (order.triggerPriceTicks() == 0) {
+            return order.isMarket() ? "MARKET" : "LIMIT";
         }
-        return order.isMarket() ? "MARKET" : "LIMIT";
+        boolean isTakeProfit = order.triggerKind() == selectTriggerKind(order.side(), /* isTakeProfit= */ true);
+        return (isTakeProfit ? "TAKE_PROFIT" : "STOP") + (order.isMarket() ? "_MARKET" : "");
+    }
+
+    /** A stop buys on a rise and sells on a fall, and a take-profit order does the opposite. */
+    public static TriggerKind selectTriggerKind(Side side, boolean isTakeProfit) {
+        return (side == Side.BUY) == isTakeProfit ? TriggerKind.MARK_AT_OR_BELOW : TriggerKind.MARK_AT_OR_ABOVE;
     }
 }

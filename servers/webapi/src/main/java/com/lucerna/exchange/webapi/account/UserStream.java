@@ -10,7 +10,9 @@ import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.history.Fill;
@@ -19,6 +21,7 @@ import com.lucerna.exchange.webapi.market.MarketCatalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,16 +37,41 @@ import tools.jackson.databind.node.ObjectNode;
 public final class UserStream implements SessionListener {
     private static final int MAX_CLOSED_ORDERS = 1_000;
 
-    /** The fills of an open order that this stream has seen. */
-    private static final class OrderFills {
-        final List<Fill> unpublishedFills = new ArrayList<>();
-        long lots;
-        long notional;
-    }
+    /** The event's name for each field of an order and of an algo order. */
+    private static final Map<String, String> ORDER_FIELDS = Map.ofEntries(
+            Map.entry("symbol", "s"),
+            Map.entry("clientOrderId", "c"),
+            Map.entry("side", "S"),
+            Map.entry("type", "o"),
+            Map.entry("origType", "ot"),
+            Map.entry("timeInForce", "f"),
+            Map.entry("origQty", "q"),
+            Map.entry("price", "p"),
+            Map.entry("avgPrice", "ap"),
+            Map.entry("stopPrice", "sp"),
+            Map.entry("status", "X"),
+            Map.entry("orderId", "i"),
+            Map.entry("executedQty", "z"),
+            Map.entry("reduceOnly", "R"),
+            Map.entry("positionSide", "ps"),
+            Map.entry("workingType", "wt"),
+            Map.entry("closePosition", "cp"),
+            Map.entry("goodTillDate", "gtd"),
+            Map.entry("algoId", "aid"),
+            Map.entry("clientAlgoId", "caid"),
+            Map.entry("algoType", "at"),
+            Map.entry("orderType", "o"),
+            Map.entry("algoStatus", "X"),
+            Map.entry("quantity", "q"),
+            Map.entry("triggerPrice", "tp"),
+            Map.entry("actualOrderId", "ai"),
+            Map.entry("actualPrice", "ap"),
+            Map.entry("actualQty", "aq"));
 
     private final UserSubscribers subscribers;
-    private final Long2ObjectHashMap<OrderFills> fillsByOrder = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<List<Fill>> fillsByOrder = new Long2ObjectHashMap<>();
     private final ArrayDeque<OrderState> closedOrders = new ArrayDeque<>();
+    private final Long2ObjectHashMap<CompletableFuture<OrderState>> closeWaiters = new Long2ObjectHashMap<>();
     private final CompletableFuture<Boolean> firstSubscription = new CompletableFuture<>();
     private final MarketCatalog catalog;
     private final String quoteAsset;
@@ -72,6 +100,17 @@ public final class UserStream implements SessionListener {
                 .filter(order ->
                         orderId == 0 ? order.clientOrderId().equals(clientOrderId) : order.orderId() == orderId)
                 .findFirst();
+    }
+
+    CompletableFuture<OrderState> waitForClose(long orderId) {
+        return findClosedOrder(orderId, "")
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> closeWaiters.computeIfAbsent(orderId, _ -> new CompletableFuture<>()));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The future is abandoned.
+    void stopWaiting(long orderId) {
+        closeWaiters.remove(orderId);
     }
 
     @Override
@@ -127,10 +166,7 @@ public final class UserStream implements SessionListener {
         Fill fill = Fill.decode(event);
         Market market = catalog.getMarket(fill.marketId());
         if (fill.orderId() != 0) {
-            fillsByOrder
-                    .computeIfAbsent(fill.orderId(), _ -> new OrderFills())
-                    .unpublishedFills
-                    .add(fill);
+            fillsByOrder.computeIfAbsent(fill.orderId(), _ -> new ArrayList<>()).add(fill);
         } else {
             String name = fill.kind() == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose";
             long notional = market.computeNotional(fill.priceTicks(), fill.lots());
@@ -151,7 +187,13 @@ public final class UserStream implements SessionListener {
                             notional,
                             0,
                             0,
-                            fill.timeMs()),
+                            fill.timeMs(),
+                            fill.timeMs(),
+                            OrderReason.TRADED,
+                            0,
+                            SelfTradeMode.NULL_VAL,
+                            TriggerKind.NONE,
+                            false),
                     "CALCULATED",
                     fill);
         }
@@ -170,42 +212,23 @@ public final class UserStream implements SessionListener {
 
     private void handleOrder(OrderEventDecoder event) {
         Market market = catalog.getMarket(event.marketId());
-        OrderFills fills = Objects.requireNonNullElseGet(fillsByOrder.get(event.orderId()), OrderFills::new);
-        var order = new OrderState(
-                event.orderId(),
-                event.clientOrderId(),
-                event.marketId(),
-                event.side(),
-                event.timeInForce(),
-                event.flags().postOnly(),
-                event.flags().reduceOnly(),
-                event.flags().market(),
-                event.status(),
-                event.priceTicks(),
-                event.quantityLots(),
-                event.filledLots(),
-                0,
-                0,
-                0,
-                0);
-        long filledLots = order.filledLots()
-                - fills.unpublishedFills.stream().mapToLong(Fill::lots).sum();
-        for (Fill fill : fills.unpublishedFills) {
-            filledLots += fill.lots();
-            fills.lots += fill.lots();
-            fills.notional += market.computeNotional(fill.priceTicks(), fill.lots());
-            OrderStatus status = filledLots == order.quantityLots() ? OrderStatus.FILLED : OrderStatus.OPEN;
-            publishOrder(order.withExecution(status, filledLots, getKnownNotional(fills, filledLots)), "TRADE", fill);
+        OrderState order = OrderState.decodeEvent(event);
+        boolean isClosed = order.status() == OrderStatus.CANCELLED || order.status() == OrderStatus.FILLED;
+        boolean isNew = order.reason() == OrderReason.PLACED || order.reason() == OrderReason.TRIGGERED;
+        if (order.triggerPriceTicks() != 0 && (isClosed || isNew)) {
+            publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
         }
-        fills.unpublishedFills.clear();
-        order = order.withExecution(order.status(), filledLots, getKnownNotional(fills, filledLots));
+        publishFills(order, market, Objects.requireNonNullElse(fillsByOrder.remove(order.orderId()), List.of()));
         if (order.status() == OrderStatus.CANCELLED) {
             publishOrder(order, OrderFormat.formatStatus(order), null);
-        } else if (event.reason() != OrderReason.TRADED) {
-            publishOrder(order, event.reason() == OrderReason.PLACED ? "NEW" : "AMENDMENT", null);
+        } else if (order.reason() != OrderReason.TRADED) {
+            publishOrder(order, isNew ? "NEW" : "AMENDMENT", null);
         }
-        if (order.status() == OrderStatus.CANCELLED || order.status() == OrderStatus.FILLED) {
-            fillsByOrder.remove(order.orderId());
+        if (isClosed) {
+            CompletableFuture<OrderState> waiter = closeWaiters.get(order.orderId());
+            if (waiter != null) {
+                waiter.complete(order);
+            }
             closedOrders.addFirst(order);
             if (closedOrders.size() > MAX_CLOSED_ORDERS) {
                 closedOrders.removeLast();
@@ -213,9 +236,28 @@ public final class UserStream implements SessionListener {
         }
     }
 
-    /** Returns 0, which the API treats as unknown, if some of the order's fills preceded this stream. */
-    private static long getKnownNotional(OrderFills fills, long filledLots) {
-        return fills.lots == filledLots ? fills.notional : 0;
+    /** Publishes the state after each of the fills that led to {@code order}. */
+    private void publishFills(OrderState order, Market market, List<Fill> fills) {
+        long lots = order.filledLots() - fills.stream().mapToLong(Fill::lots).sum();
+        boolean isNotionalKnown = lots == 0 || order.filledNotional() != 0;
+        long notional = lots == 0
+                ? 0
+                : order.filledNotional()
+                        - fills.stream()
+                                .mapToLong(fill -> market.computeNotional(fill.priceTicks(), fill.lots()))
+                                .sum();
+        for (Fill fill : fills) {
+            lots += fill.lots();
+            notional += market.computeNotional(fill.priceTicks(), fill.lots());
+            OrderStatus status = lots == order.quantityLots() ? OrderStatus.FILLED : OrderStatus.OPEN;
+            publishOrder(order.withExecution(status, lots, isNotionalKnown ? notional : 0), "TRADE", fill);
+        }
+    }
+
+    private static ObjectNode renameFields(ObjectNode order) {
+        ObjectNode fields = Json.createObject();
+        Json.copyFields(order, fields, ORDER_FIELDS);
+        return fields;
     }
 
     private void handleBalance(BalanceEventDecoder event) {
@@ -233,24 +275,21 @@ public final class UserStream implements SessionListener {
             return;
         }
         Market market = catalog.getMarket(order.marketId());
-        long timeMs = fill == null ? clock.time() : fill.timeMs();
-        ObjectNode fields = Json.createObject()
-                .put("s", market.getSymbol())
-                .put("c", order.clientOrderId())
-                .put("S", order.side().name())
-                .put("o", OrderFormat.formatType(order))
-                .put("f", OrderFormat.formatTimeInForce(order))
-                .put("q", market.formatQuantity(order.quantityLots()))
-                .put("p", market.formatPrice(order.priceTicks()))
-                .put("ap", market.formatAveragePrice(order.filledNotional(), order.filledLots()))
+        long eventTimeMs = fill == null ? order.updateTimeMs() : fill.timeMs();
+        // Order events have no time before rules version 3.
+        long timeMs = eventTimeMs == 0 ? clock.time() : eventTimeMs;
+        ObjectNode fields = renameFields(OrderFormat.formatOrder(order, market))
                 .put("x", executionType)
-                .put("X", OrderFormat.formatStatus(order))
-                .put("i", order.orderId())
-                .put("z", market.formatQuantity(order.filledLots()))
-                .put("T", timeMs)
-                .put("R", order.isReduceOnly())
-                .put("ps", "BOTH");
-        if (fill != null) {
+                .put("T", timeMs);
+        if (fill == null) {
+            fields.put("l", "0")
+                    .put("L", "0")
+                    .put("n", "0")
+                    .put("N", quoteAsset)
+                    .put("t", 0)
+                    .put("m", false)
+                    .put("rp", "0");
+        } else {
             fields.put("l", market.formatQuantity(fill.lots()))
                     .put("L", market.formatPrice(fill.priceTicks()))
                     .put("n", Json.formatCash(fill.fee()))

@@ -1,12 +1,14 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ public final class WebAccount {
     public final int keyId;
     public final AsyncSession session;
     public final UserStream stream;
+    public final UnknownPlacements unknownPlacements;
 
     /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
     private final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
@@ -33,6 +36,7 @@ public final class WebAccount {
         this.timeouts = new CallTimeouts(group);
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
+        this.unknownPlacements = new UnknownPlacements(group);
         this.session = new AsyncSession(group, options, stream);
         session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
     }
@@ -71,5 +75,16 @@ public final class WebAccount {
                     MAX_CONCURRENT_LISTS + " calls that list orders or positions are pending already.");
         }
         return CompletableFuture.allOf().thenCompose(_ -> call.get()).whenComplete((_, _) -> listPermits.release());
+    }
+
+    /** Returns an order that has just closed, from its last event, or nothing if that does not arrive in time. */
+    public CompletableFuture<Optional<OrderState>> waitForClosedOrder(long orderId) {
+        if (!stream.getFirstSubscription().getNow(true)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return timeouts.limitWait(stream.waitForClose(orderId)).handle((order, _) -> {
+            stream.stopWaiting(orderId);
+            return Optional.ofNullable(order);
+        });
     }
 }

@@ -11,22 +11,23 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A failed call, with its HTTP status and Binance error code. */
 public final class ApiException extends RuntimeException {
-    static final int UNKNOWN = -1000;
+    public static final int UNKNOWN = -1000;
     public static final int TOO_MANY_REQUESTS = -1003;
-    static final int OUTCOME_UNKNOWN = -1007;
+    public static final int OUTCOME_UNKNOWN = -1007;
     public static final int REFUSED = -1008;
     public static final int UNSUPPORTED = -1020;
     public static final int BAD_TIMESTAMP = -1021;
     public static final int BAD_SIGNATURE = -1022;
-    static final int MISSING_PARAMETER = -1102;
-    static final int UNREAD_PARAMETER = -1104;
+    public static final int MISSING_PARAMETER = -1102;
+    public static final int UNREAD_PARAMETER = -1104;
     public static final int BAD_SYMBOL = -1121;
     public static final int BAD_LISTEN_KEY = -1125;
     public static final int BAD_PARAMETER = -1130;
-    static final int UNKNOWN_ORDER = -2011;
+    public static final int UNKNOWN_ORDER = -2011;
     public static final int NO_SUCH_ORDER = -2013;
     public static final int BAD_API_KEY = -2015;
     public static final int BAD_LEVERAGE = -4028;
+    public static final int DUPLICATE_CLIENT_ORDER_ID = -4116;
 
     private static final long serialVersionUID = 1L;
     private static final Logger LOGGER = LoggerFactory.getLogger(ApiException.class);
@@ -55,7 +56,7 @@ public final class ApiException extends RuntimeException {
                         message,
                         refused.getRetryAfterMs());
             case ExchangeException.OutcomeUnknown _ ->
-                new ApiException(OUTCOME_UNKNOWN, "The outcome is unknown. Retry with the same newClientOrderId.");
+                new ApiException(OUTCOME_UNKNOWN, "The outcome is unknown; the call may still take effect.");
             case ExchangeException.QueryRejected rejected -> fromResultCode(rejected.getCode());
             case ExchangeException.SessionFailed _ -> new ApiException(BAD_API_KEY, message);
             case IllegalArgumentException _ -> new ApiException(BAD_PARAMETER, message);
@@ -71,6 +72,7 @@ public final class ApiException extends RuntimeException {
         int code = switch (resultCode) {
             case NOT_PERMITTED -> BAD_API_KEY;
             case EXPIRED -> REFUSED;
+            case RESULT_DISCARDED -> OUTCOME_UNKNOWN;
             case UNKNOWN_MARKET -> BAD_SYMBOL;
             case MALFORMED, INVALID_EXPIRY -> BAD_PARAMETER;
             case ORDER_NOT_OPEN -> UNKNOWN_ORDER;
@@ -82,7 +84,7 @@ public final class ApiException extends RuntimeException {
             case INVALID_QUANTITY -> -4005;
             case INVALID_PRICE -> -4002;
             case INVALID_CLIENT_ORDER_ID -> -4015;
-            case DUPLICATE_CLIENT_ORDER_ID -> -4116;
+            case DUPLICATE_CLIENT_ORDER_ID -> DUPLICATE_CLIENT_ORDER_ID;
             case PRICE_BAND -> -4131;
             case FILL_OR_KILL_UNFILLED -> -5021;
             case POST_ONLY_WOULD_CROSS -> -5022;

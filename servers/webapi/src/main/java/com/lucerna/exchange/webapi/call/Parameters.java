@@ -14,6 +14,9 @@ import tools.jackson.databind.JsonNode;
  * @param requestId the JSON of a WebSocket request's {@code id}, and otherwise empty
  */
 public record Parameters(Map<String, String> values, String requestId) {
+    private static final Set<String> COMMON_NAMES =
+            Set.of("timestamp", "recvWindow", "signature", "apiKey", "returnRateLimits");
+
     public Parameters(Map<String, String> values) {
         this(values, "");
     }
@@ -84,10 +87,10 @@ public record Parameters(Map<String, String> values, String requestId) {
         return array;
     }
 
-    /** Refuses a parameter that would otherwise be ignored silently, such as a stop price. */
+    /** Refuses a parameter that would otherwise be ignored silently, such as the rate of a trailing stop. */
     public void checkNames(Set<String> knownNames) {
         for (String name : values.keySet()) {
-            if (!knownNames.contains(name)) {
+            if (!knownNames.contains(name) && !COMMON_NAMES.contains(name)) {
                 throw new ApiException(ApiException.UNREAD_PARAMETER, "The parameter " + name + " is not supported.");
             }
         }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -53,7 +54,8 @@ public record ExchangeInfo(String quoteAsset, int weightPerSecond, long ordersPe
                 .put("marginAsset", quoteAsset)
                 .put("pricePrecision", Math.max(0, parameters.toPrice(1).scale()))
                 .put("quantityPrecision", Math.max(0, parameters.toQuantity(1).scale()));
-        symbol.putArray("orderTypes").add("LIMIT").add("MARKET");
+        Stream.of("LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET")
+                .forEach(symbol.putArray("orderTypes")::add);
         symbol.putArray("timeInForce")
                 .add("GTC")
                 .add("IOC")

@@ -7,7 +7,7 @@ import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OrderState;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.WebAccount;
@@ -16,14 +16,14 @@ import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
-import com.lucerna.exchange.webapi.order.OrderParser.ParsedOrder;
-import java.util.ArrayList;
+import com.lucerna.exchange.webapi.order.OrderParser.Dialect;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +31,6 @@ import tools.jackson.databind.JsonNode;
 /** Places, amends, cancels and reads orders. */
 public final class OrderEndpoints {
     private static final int MAX_BATCH_LENGTH = 100;
-    private static final int SIGNATURE_PREFIX_LENGTH = 28;
 
     /** The reply is built in memory, at about 350 bytes an order. */
     private static final int MAX_LISTED_ORDERS = 10_000;
@@ -43,11 +42,13 @@ public final class OrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> placeOrder(WebAccount account, Parameters parameters) {
+        return placeOrder(account, parameters, Dialect.ORDER).thenApply(this::formatOrder);
+    }
+
+    CompletableFuture<OrderState> placeOrder(WebAccount account, Parameters parameters, Dialect dialect) {
         return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
-            ParsedOrder parsed = OrderParser.parseOrder(
-                    parameters, market, deriveClientOrderId(parameters, 0), account.getLogTimeMs());
-            return describePlacement(
-                    account, parsed.order(), submitCommand(account, new Commands().placeOrder(parsed.toRequest())));
+            var order = OrderPlacements.parseOrder(parameters, 0, parameters, dialect, market);
+            return OrderPlacements.placeOrders(account, List.of(order)).getFirst();
         });
     }
 
@@ -61,53 +62,14 @@ public final class OrderEndpoints {
         List<CompletableFuture<Market>> markets = items.stream()
                 .map(item -> catalog.resolveMarket(item.getText("symbol")))
                 .toList();
-        return collectAll(markets).thenCompose(resolved -> {
-            var commands = new Commands();
-            List<OrderState> orders = new ArrayList<>();
-            for (int index = 0; index < items.size(); index++) {
-                ParsedOrder parsed = OrderParser.parseOrder(
-                        items.get(index),
-                        resolved.get(index),
-                        deriveClientOrderId(parameters, index),
-                        account.getLogTimeMs());
-                commands.placeOrder(parsed.toRequest());
-                orders.add(parsed.order());
-            }
-            List<CompletableFuture<CommandResult>> results = account.session.submit(commands);
-            return collectBatch(IntStream.range(0, orders.size())
-                    .mapToObj(index -> describePlacement(account, orders.get(index), results.get(index))));
+        return OrderResults.collectAll(markets).thenCompose(resolved -> {
+            var orders = IntStream.range(0, items.size())
+                    .mapToObj(index -> OrderPlacements.parseOrder(
+                            parameters, index, items.get(index), Dialect.ORDER, resolved.get(index)))
+                    .toList();
+            return OrderResults.collectBatch(OrderPlacements.placeOrders(account, orders).stream()
+                    .map(order -> order.thenApply(this::formatOrder)));
         });
-    }
-
-    /** An order without an id of the client's gets one from the signature, so a repeat of the call is recognized. */
-    private static String deriveClientOrderId(Parameters parameters, int index) {
-        return "web-" + parameters.getText("signature").toLowerCase(Locale.ROOT).substring(0, SIGNATURE_PREFIX_LENGTH)
-                + "-" + index;
-    }
-
-    /** A retry gets the original order. Another order with the same client order id gets an error. */
-    private CompletableFuture<JsonNode> describePlacement(
-            WebAccount account, OrderState requested, CompletableFuture<CommandResult> result) {
-        return result.thenCompose(outcome -> {
-            if (outcome.code() != ResultCode.DUPLICATE_CLIENT_ORDER_ID) {
-                return completedFuture(formatResult(account, requested, outcome));
-            }
-            // The original has taken effect, so a failure of this read must not be reported as a refusal.
-            return account.session
-                    .readOrder(outcome.orderId(), "")
-                    .exceptionally(_ -> Optional.empty())
-                    .thenApply(known -> formatOrder(
-                            account,
-                            known.filter(order -> isSameOrder(order, requested))
-                                    .orElseThrow(() -> ApiException.fromResultCode(outcome.code()))));
-        });
-    }
-
-    private static boolean isSameOrder(OrderState known, OrderState requested) {
-        return known.marketId() == requested.marketId()
-                && known.side() == requested.side()
-                && (requested.isMarket() ? known.isMarket() : known.priceTicks() == requested.priceTicks())
-                && (requested.isReduceOnly() ? known.isReduceOnly() : known.quantityLots() == requested.quantityLots());
     }
 
     public CompletableFuture<JsonNode> amendOrder(WebAccount account, Parameters parameters) {
@@ -122,25 +84,46 @@ public final class OrderEndpoints {
                         ApiException.BAD_PARAMETER,
                         "price and quantity must be positive, and side must be that of the order.");
             }
-            return submitCommand(account, new Commands().amendOrder(order.orderId(), priceTicks, quantityLots))
-                    .thenApply(result -> formatResult(account, order.withTerms(priceTicks, quantityLots), result));
+            return OrderResults.executeCommand(
+                            account, new Commands().amendOrder(order.orderId(), priceTicks, quantityLots))
+                    .thenCompose(result -> result.status() == OrderStatus.CANCELLED
+                            ? describeCancelledOrder(account, result, Optional.empty())
+                            : completedFuture(formatOrder(
+                                    order.withTerms(priceTicks, quantityLots).withResult(result))));
         });
     }
 
-    /** The read for the reply's fields runs beside the cancel, which never waits for it. */
+    /** The read for the reply's fields follows the cancel at once, and is repeated if it overtakes it. */
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Parameters parameters) {
         long orderId = parameters.getLong("orderId", 0);
         String clientOrderId = orderId == 0 ? parameters.getText("origClientOrderId") : "";
-        CompletableFuture<Optional<OrderState>> known =
-                readOrder(account, parameters).thenApply(Optional::of).exceptionally(_ -> Optional.empty());
-        return submitCommand(account, new Commands().cancelOrder(orderId, clientOrderId))
-                .thenCombine(known, (result, order) -> {
-                    checkResult(result);
-                    return order.map(found -> formatResult(account, found, result))
-                            .orElseGet(() -> Json.createObject()
-                                    .put("orderId", result.orderId())
-                                    .put("status", "CANCELED"));
-                });
+        CompletableFuture<CommandResult> outcome =
+                OrderResults.executeCommand(account, new Commands().cancelOrder(orderId, clientOrderId));
+        CompletableFuture<Optional<OrderState>> firstRead =
+                account.session.readOrder(orderId, clientOrderId).exceptionally(_ -> Optional.empty());
+        return outcome.thenCompose(
+                result -> firstRead.thenCompose(order -> describeCancelledOrder(account, result, order)));
+    }
+
+    /**
+     * A result does not tell a cancelled order's terms. They come from a read, or from the order's last event if it has
+     * no client order id and the engine has forgotten it. The reply leaves them out if the key may not read them.
+     */
+    private CompletableFuture<JsonNode> describeCancelledOrder(
+            WebAccount account, CommandResult result, Optional<OrderState> firstRead) {
+        CompletableFuture<Optional<OrderState>> read = firstRead
+                        .filter(order -> order.status() == OrderStatus.CANCELLED)
+                        .isPresent()
+                ? completedFuture(firstRead)
+                : OrderResults.readBack(account, result.orderId());
+        return read.thenCompose(known ->
+                        known.isPresent() ? completedFuture(known) : account.waitForClosedOrder(result.orderId()))
+                .thenApply(known -> known.filter(
+                                order -> catalog.getMarketsById().containsKey(order.marketId()))
+                        .map(this::formatOrder)
+                        .orElseGet(() -> Json.createObject()
+                                .put("orderId", result.orderId())
+                                .put("status", "CANCELED")));
     }
 
     public CompletableFuture<JsonNode> cancelBatch(WebAccount account, Parameters parameters) {
@@ -151,7 +134,7 @@ public final class OrderEndpoints {
         String idName = listName.startsWith("orig") ? "origClientOrderId" : "orderId";
         String symbol = parameters.getText("symbol");
         // Each item starts inside a stage, so that its failure stays its own.
-        return collectBatch(parameters
+        return OrderResults.collectBatch(parameters
                 .getArray(listName, MAX_BATCH_LENGTH)
                 .valueStream()
                 .map(id -> completedFuture(id)
@@ -177,33 +160,40 @@ public final class OrderEndpoints {
     private CompletableFuture<Market> executeInMarket(
             WebAccount account, Parameters parameters, Function<Market, Commands> commandFactory) {
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> submitCommand(account, commandFactory.apply(market))
-                        .thenApply(result -> {
-                            checkResult(result);
-                            return market;
-                        }));
+                .thenCompose(market -> OrderResults.executeCommand(account, commandFactory.apply(market))
+                        .thenApply(_ -> market));
     }
 
     public CompletableFuture<JsonNode> getOrder(WebAccount account, Parameters parameters) {
-        return readOrder(account, parameters).thenApply(order -> formatOrder(account, order));
+        return readOrder(account, parameters).thenApply(this::formatOrder);
+    }
+
+    public CompletableFuture<JsonNode> listOpenOrders(WebAccount account, Parameters parameters) {
+        return listOrders(account, parameters, _ -> true, OrderFormat::formatOrder);
     }
 
     /** The list may be long, so it is formatted on another thread. */
-    public CompletableFuture<JsonNode> listOpenOrders(WebAccount account, Parameters parameters) {
-        int marketId = parameters.has("symbol")
-                ? catalog.getMarket(parameters.getText("symbol")).getId()
-                : 0;
-        return account.limitLists(() -> account.session
-                .readOpenOrders(marketId, MAX_LISTED_ORDERS)
-                .thenApply(OrderEndpoints::checkListLength)
+    CompletableFuture<JsonNode> listOrders(
+            WebAccount account,
+            Parameters parameters,
+            Predicate<OrderState> filter,
+            BiFunction<OrderState, Market, JsonNode> formatter) {
+        return account.limitLists(() -> readOpenOrders(account, parameters)
                 .thenCompose(orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
                         .thenCompose(_ -> {
                             Map<Integer, Market> markets = catalog.getMarketsById();
-                            long nowMs = account.getLogTimeMs();
-                            return CompletableFuture.<JsonNode>supplyAsync(() -> Json.writeArray(orders.stream()
-                                    .map(order -> OrderFormat.formatOrder(
-                                            order, requireNonNull(markets.get(order.marketId())), nowMs))));
+                            return CompletableFuture.supplyAsync(() -> Json.writeArray(orders.stream()
+                                    .filter(filter)
+                                    .map(order ->
+                                            formatter.apply(order, requireNonNull(markets.get(order.marketId()))))));
                         })));
+    }
+
+    CompletableFuture<List<OrderState>> readOpenOrders(WebAccount account, Parameters parameters) {
+        int marketId = parameters.has("symbol")
+                ? catalog.getMarket(parameters.getText("symbol")).getId()
+                : 0;
+        return account.session.readOpenOrders(marketId, MAX_LISTED_ORDERS).thenApply(OrderEndpoints::checkListLength);
     }
 
     private static List<OrderState> checkListLength(List<OrderState> orders) {
@@ -220,42 +210,20 @@ public final class OrderEndpoints {
         long orderId = parameters.getLong("orderId", 0);
         String clientOrderId = orderId == 0 ? parameters.getText("origClientOrderId") : "";
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCombine(
-                        account.session.readOrder(orderId, clientOrderId),
-                        (market, known) -> known.or(() -> account.stream.findClosedOrder(orderId, clientOrderId))
-                                .filter(order -> order.marketId() == market.getId())
-                                .orElseThrow(
-                                        () -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist.")));
+                .thenCompose(market ->
+                        findOrder(account, orderId, clientOrderId, order -> order.marketId() == market.getId()));
     }
 
-    private static CompletableFuture<CommandResult> submitCommand(WebAccount account, Commands command) {
-        return account.session.submit(command).getFirst();
+    static CompletableFuture<OrderState> findOrder(
+            WebAccount account, long orderId, String clientOrderId, Predicate<OrderState> filter) {
+        return account.session
+                .readOrder(orderId, clientOrderId)
+                .thenApply(known -> known.or(() -> account.stream.findClosedOrder(orderId, clientOrderId))
+                        .filter(filter)
+                        .orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist.")));
     }
 
-    private static void checkResult(CommandResult result) {
-        if (!result.isOk()) {
-            throw ApiException.fromResultCode(result.code());
-        }
-    }
-
-    private JsonNode formatResult(WebAccount account, OrderState order, CommandResult result) {
-        checkResult(result);
-        return formatOrder(account, order.withResult(result));
-    }
-
-    private JsonNode formatOrder(WebAccount account, OrderState order) {
-        return OrderFormat.formatOrder(order, catalog.getMarket(order.marketId()), account.getLogTimeMs());
-    }
-
-    private static CompletableFuture<JsonNode> collectBatch(Stream<CompletableFuture<JsonNode>> items) {
-        return collectAll(items.map(item -> item.exceptionally(
-                                failure -> ApiException.fromFailure(failure).toJson()))
-                        .toList())
-                .thenApply(replies -> Json.createArray(replies.stream()));
-    }
-
-    public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    private JsonNode formatOrder(OrderState order) {
+        return OrderFormat.formatOrder(order, catalog.getMarket(order.marketId()));
     }
 }

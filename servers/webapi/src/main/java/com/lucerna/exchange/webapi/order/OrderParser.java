@@ -2,37 +2,84 @@ package com.lucerna.exchange.webapi.order;
 
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import com.lucerna.exchange.webapi.account.OrderFormat;
+import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import java.util.Map;
 import java.util.Set;
 
-/** Reads a new order from the parameters of a call. */
+/** Reads a new order from the parameters of a call, as an {@link OrderState} without an id or a status. */
 final class OrderParser {
-    private static final Set<String> NAMES = Set.of(
-            "symbol",
-            "side",
+    /** The names that differ between {@code order} and {@code algoOrder}. */
+    record Dialect(String clientIdName, String triggerPriceName, Set<String> names) {
+        static final Dialect ORDER = new Dialect("newClientOrderId", "stopPrice");
+        static final Dialect ALGO_ORDER = new Dialect("clientAlgoId", "triggerPrice");
+
+        private Dialect(String clientIdName, String triggerPriceName) {
+            this(
+                    clientIdName,
+                    triggerPriceName,
+                    Set.of(
+                            clientIdName,
+                            triggerPriceName,
+                            "algoType",
+                            "symbol",
+                            "side",
+                            "positionSide",
+                            "type",
+                            "timeInForce",
+                            "quantity",
+                            "price",
+                            "reduceOnly",
+                            "newOrderRespType",
+                            "goodTillDate",
+                            "selfTradePreventionMode",
+                            "workingType",
+                            "closePosition",
+                            "priceProtect",
+                            "priceMatch"));
+        }
+    }
+
+    private record OrderType(boolean isMarket, boolean hasTrigger, boolean isTakeProfit) {}
+
+    private static final Map<String, OrderType> TYPES = Map.of(
+            "LIMIT",
+            new OrderType(false, false, false),
+            "MARKET",
+            new OrderType(true, false, false),
+            "STOP",
+            new OrderType(false, true, false),
+            "STOP_MARKET",
+            new OrderType(true, true, false),
+            "TAKE_PROFIT",
+            new OrderType(false, true, true),
+            "TAKE_PROFIT_MARKET",
+            new OrderType(true, true, true));
+
+    /** The parameters of which only one value is supported. */
+    private static final Map<String, String> FIXED_VALUES = Map.of(
+            "algoType",
+            "CONDITIONAL",
             "positionSide",
-            "type",
-            "timeInForce",
-            "quantity",
-            "price",
-            "reduceOnly",
-            "newClientOrderId",
-            "newOrderRespType",
-            "goodTillDate",
-            "selfTradePreventionMode",
-            "timestamp",
-            "recvWindow",
-            "signature",
-            "apiKey",
-            "returnRateLimits");
+            "BOTH",
+            "workingType",
+            "MARK_PRICE",
+            "closePosition",
+            "FALSE",
+            "priceProtect",
+            "FALSE",
+            "priceMatch",
+            "NONE");
+
     private static final Map<String, Side> SIDES = Map.of("BUY", Side.BUY, "SELL", Side.SELL);
-    private static final Map<String, Boolean> IS_MARKET_BY_TYPE = Map.of("LIMIT", false, "MARKET", true);
     private static final Map<String, TimeInForce> TIMES_IN_FORCE = Map.of(
             "GTC",
             TimeInForce.GTC,
@@ -52,49 +99,72 @@ final class OrderParser {
             "EXPIRE_BOTH",
             SelfTradeMode.CANCEL_BOTH);
 
-    /** An order as requested, before it has an id or a status. */
-    record ParsedOrder(OrderState order, SelfTradeMode selfTradeMode) {
-        OrderRequest toRequest() {
-            OrderRequest request = order.isMarket()
-                    ? new OrderRequest().setMarket(order.marketId(), order.side(), order.quantityLots())
-                    : new OrderRequest()
-                            .setLimit(order.marketId(), order.side(), order.priceTicks(), order.quantityLots());
-            if (order.timeInForce() == TimeInForce.GTD) {
-                request.setExpireTimeMs(order.expireTimeMs());
-            }
-            return request.setTimeInForce(order.timeInForce())
-                    .setPostOnly(order.isPostOnly())
-                    .setReduceOnly(order.isReduceOnly())
-                    .setSelfTradeMode(selfTradeMode)
-                    .setClientOrderId(order.clientOrderId());
-        }
-    }
-
     private OrderParser() {}
 
-    static ParsedOrder parseOrder(Parameters parameters, Market market, String defaultClientOrderId, long nowMs) {
-        parameters.checkNames(NAMES);
-        parameters.getChoice("positionSide", "BOTH", Map.of("BOTH", true));
-        boolean isMarket = parameters.getChoice("type", "", IS_MARKET_BY_TYPE);
-        TimeInForce timeInForce = parameters.getChoice("timeInForce", isMarket ? "IOC" : "GTC", TIMES_IN_FORCE);
-        var order = new OrderState(
+    static OrderState parseOrder(Parameters parameters, Dialect dialect, Market market, String clientOrderId) {
+        parameters.checkNames(dialect.names());
+        FIXED_VALUES.forEach((name, value) -> {
+            if (parameters.has(name)) {
+                parameters.getChoice(name, "", Map.of(value, true));
+            }
+        });
+        OrderType type = parameters.getChoice("type", "", TYPES);
+        Side side = parameters.getChoice("side", "", SIDES);
+        TimeInForce timeInForce = parameters.getChoice("timeInForce", type.isMarket() ? "IOC" : "GTC", TIMES_IN_FORCE);
+        if (!type.hasTrigger() && dialect.equals(Dialect.ALGO_ORDER)) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER, "type=" + parameters.getText("type") + " is not conditional.");
+        }
+        checkUsed(parameters, dialect.triggerPriceName(), type.hasTrigger());
+        checkUsed(parameters, "price", !type.isMarket());
+        checkUsed(parameters, "goodTillDate", timeInForce == TimeInForce.GTD);
+        return new OrderState(
                 0,
-                parameters.has("newClientOrderId") ? parameters.getText("newClientOrderId") : defaultClientOrderId,
+                clientOrderId,
                 market.getId(),
-                parameters.getChoice("side", "", SIDES),
+                side,
                 timeInForce,
                 parameters.getText("timeInForce", "").equalsIgnoreCase("GTX"),
                 parameters.getFlag("reduceOnly"),
-                isMarket,
+                type.isMarket(),
                 OrderStatus.NONE,
-                isMarket ? 0 : market.getParameters().toTicks(parameters.getDecimal("price")),
+                type.isMarket() ? 0 : market.getParameters().toTicks(parameters.getDecimal("price")),
                 market.getParameters().toLots(parameters.getDecimal("quantity")),
                 0,
                 0,
-                0,
+                type.hasTrigger()
+                        ? market.getParameters().toTicks(parameters.getDecimal(dialect.triggerPriceName()))
+                        : 0,
                 timeInForce == TimeInForce.GTD ? parameters.getLong("goodTillDate") : 0,
-                nowMs);
-        return new ParsedOrder(
-                order, parameters.getChoice("selfTradePreventionMode", "EXPIRE_MAKER", SELF_TRADE_MODES));
+                0,
+                0,
+                // What a result reports as cancelled at its placement was ended by a trading rule.
+                OrderReason.UNFILLED_REMAINDER,
+                0,
+                parameters.getChoice("selfTradePreventionMode", "EXPIRE_MAKER", SELF_TRADE_MODES),
+                type.hasTrigger() ? OrderFormat.selectTriggerKind(side, type.isTakeProfit()) : TriggerKind.NONE,
+                false);
+    }
+
+    /** Refuses a limit that this kind of order would not observe. */
+    private static void checkUsed(Parameters parameters, String name, boolean isUsed) {
+        if (!isUsed && parameters.has(name) && parameters.getDecimal(name).signum() != 0) {
+            throw new ApiException(
+                    ApiException.UNREAD_PARAMETER,
+                    "The parameter " + name + " does not apply to this type and timeInForce.");
+        }
+    }
+
+    static OrderRequest toRequest(OrderState order) {
+        OrderRequest request = order.isMarket()
+                ? new OrderRequest().setMarket(order.marketId(), order.side(), order.quantityLots())
+                : new OrderRequest().setLimit(order.marketId(), order.side(), order.priceTicks(), order.quantityLots());
+        return request.setExpireTimeMs(order.expireTimeMs())
+                .setTimeInForce(order.timeInForce())
+                .setTrigger(order.triggerKind(), order.triggerPriceTicks())
+                .setPostOnly(order.isPostOnly())
+                .setReduceOnly(order.isReduceOnly())
+                .setSelfTradeMode(order.selfTradeMode())
+                .setClientOrderId(order.clientOrderId());
     }
 }

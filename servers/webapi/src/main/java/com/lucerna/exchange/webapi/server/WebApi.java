@@ -16,6 +16,7 @@ import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketEndpoints;
 import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.order.AlgoOrderEndpoints;
 import com.lucerna.exchange.webapi.order.OrderEndpoints;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import java.util.HashMap;
@@ -72,6 +73,7 @@ public final class WebApi {
         addSigned("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
         addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
 
+        addAlgoOrderRoutes(new AlgoOrderEndpoints(accounts.getState().getCatalog(), orders));
         addBalanceRoutes(new BalanceEndpoints(accounts.getState().getCatalog(), quoteAsset));
         addConfigurationRoutes(new ConfigurationEndpoints(accounts.getState().getCatalog()));
 
@@ -84,6 +86,14 @@ public final class WebApi {
             account.stream.getSubscribers().closeAll("the stream was closed by request");
             return completedFuture(Json.createObject());
         });
+    }
+
+    private void addAlgoOrderRoutes(AlgoOrderEndpoints orders) {
+        addSigned("POST /fapi/v1/algoOrder", orders::placeOrder);
+        addSigned("GET /fapi/v1/algoOrder", orders::getOrder);
+        addSigned("DELETE /fapi/v1/algoOrder", orders::cancelOrder);
+        addSigned("GET /fapi/v1/openAlgoOrders", orders::listOpenOrders);
+        addSigned("DELETE /fapi/v1/algoOpenOrders", orders::cancelAllOrders);
     }
 
     private void addBalanceRoutes(BalanceEndpoints balances) {

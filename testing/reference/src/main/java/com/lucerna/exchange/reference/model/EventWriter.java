@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
@@ -115,6 +116,10 @@ final class EventWriter {
     }
 
     void emitOrderEvent(Order order, OrderReason reason) {
+        if (state.hasRules(RulesVersion.V3)) {
+            order.updateTimeMs = state.nowMs;
+            order.closeReason = order.isOpen() ? OrderReason.PLACED : reason;
+        }
         OrderEventEncoder event = beginMessage(new OrderEventEncoder())
                 .sequence(++order.account.sequence)
                 .marketId(order.market.id)
@@ -126,6 +131,12 @@ final class EventWriter {
                 .priceTicks(order.priceTicks)
                 .quantityLots(order.quantityLots)
                 .filledLots(order.filledLots)
+                .timeMs(state.nowMs)
+                .filledNotional(order.filledNotional)
+                .triggerPriceTicks((int) order.triggerPriceTicks)
+                .triggerKind(order.triggerKind)
+                .hasTriggered(order.getTriggeredFlag())
+                .expireTimeMs(order.expireTimeMs)
                 .clientOrderId(order.clientOrderId);
         order.encodeFlags(event.flags());
         emitRecord(OutputRecord.ROUTE_ACCOUNT, order.account.id, event);

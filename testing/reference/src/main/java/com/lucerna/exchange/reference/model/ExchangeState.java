@@ -41,6 +41,7 @@ final class ExchangeState {
 
     long position;
     long nowMs;
+    long outageMs;
     long lastOrderId;
     long adminSequence;
     long depositCursor;

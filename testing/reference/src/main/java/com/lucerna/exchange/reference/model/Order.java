@@ -1,6 +1,8 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -32,6 +34,10 @@ final class Order {
     long createTimeMs;
     long closeTimeMs;
     long priority;
+    long updateTimeMs;
+    long requestedLots;
+    OrderReason closeReason = OrderReason.PLACED;
+    boolean hasTriggered;
 
     Order(Account account, Market market, Side side) {
         this.account = account;
@@ -68,6 +74,11 @@ final class Order {
 
     OrderStatus getVisibleStatus() {
         return isVoided ? OrderStatus.CANCELLED : status;
+    }
+
+    /** Only an event under rules version 3 keeps the fact beyond the order's close. */
+    Flag getTriggeredFlag() {
+        return hasTriggered && (isOpen() || updateTimeMs != 0) ? Flag.YES : Flag.NO;
     }
 
     void encodeFlags(OrderFlagsEncoder flags) {

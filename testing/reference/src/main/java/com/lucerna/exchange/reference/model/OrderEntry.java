@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -48,6 +49,9 @@ final class OrderEntry {
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
         validateOrder(order);
+        if (order.isReduceOnly && !order.clientOrderId.isEmpty() && state.hasRules(RulesVersion.V3)) {
+            order.requestedLots = order.quantityLots;
+        }
         if (order.triggerKind == TriggerKind.NONE) {
             admitOrder(order);
             registry.registerOrder(order);
@@ -103,6 +107,7 @@ final class OrderEntry {
                     account.openOrders.size() < account.maxOpenOrders && state.openOrders.size() < MAX_OPEN_ORDERS,
                     ResultCode.LIMIT_EXCEEDED);
         }
+        require(!registry.isFull(), ResultCode.LIMIT_EXCEEDED);
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
     }
 
@@ -258,6 +263,7 @@ final class OrderEntry {
             registry.removeOrder(order, OrderReason.TRIGGER_REJECTED);
             return 0;
         }
+        order.hasTriggered = true;
         return matching.executeOrder(order, OrderReason.TRIGGERED, 0);
     }
 }

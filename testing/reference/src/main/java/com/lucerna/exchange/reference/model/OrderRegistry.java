@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 /** Registers, voids, trims, closes and forgets orders. */
 final class OrderRegistry {
     private static final int MAX_CLOSED_ORDERS = 1 << 20;
+    private static final int MAX_KNOWN_ORDERS = (1 << 28) + MAX_CLOSED_ORDERS;
+    private static final long MAX_SERVED_GAP_MS = 1_000;
+    private static final int INPUT_BYTES_PER_FORGOTTEN_ORDER = 16;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
     private static final int FORGET_SLICE_SIZE = 1024;
     private static final int BASE_REMOVAL_COUNT = 16;
@@ -40,12 +44,13 @@ final class OrderRegistry {
     /** Closes an order that is not in the book, and emits its last event. */
     void closeOrder(Order order, OrderStatus status, OrderReason reason) {
         order.status = status;
-        order.closeTimeMs = state.nowMs;
+        order.isVoided = false;
+        order.closeTimeMs = state.nowMs - state.outageMs;
         state.openOrders.remove(order.id);
         order.account.openOrders.remove(order.id);
         if (!order.clientOrderId.isEmpty()) {
             state.closedOrders.addLast(order);
-            if (state.closedOrders.size() > MAX_CLOSED_ORDERS) {
+            if (state.closedOrders.size() > MAX_CLOSED_ORDERS && !state.hasRules(RulesVersion.V3)) {
                 forgetOldestOrder();
             }
         }
@@ -129,10 +134,38 @@ final class OrderRegistry {
         }
     }
 
-    void forgetClosedOrders() {
+    boolean isFull() {
+        return state.hasRules(RulesVersion.V3)
+                && state.openOrders.size() + state.closedOrders.size() >= MAX_KNOWN_ORDERS;
+    }
+
+    /** Counts the part of the time since the previous batch that is not service time. */
+    void countOutage(long gapMs) {
+        if (state.hasRules(RulesVersion.V3)) {
+            boolean hasClients = state.sessions.stream().anyMatch(session -> session.isConnected);
+            state.outageMs += hasClients ? Math.max(0, gapMs - MAX_SERVED_GAP_MS) : gapMs;
+        }
+    }
+
+    /** Drops what rules version 2 does not keep. */
+    void clearLaterFields() {
+        Stream.concat(state.openOrders.values().stream(), state.closedOrders.stream())
+                .forEach(order -> {
+                    order.updateTimeMs = 0;
+                    order.closeReason = OrderReason.PLACED;
+                    order.requestedLots = 0;
+                    order.closeTimeMs += state.outageMs;
+                });
+        state.outageMs = 0;
+        state.sessions.forEach(session -> session.results.replaceAll(
+                (_, result) -> new Session.StoredResult(result.position(), 0, result.outcome())));
+    }
+
+    void forgetClosedOrders(int inputBytes) {
         long dueCount = state.closedOrders.stream()
-                .takeWhile(order -> order.closeTimeMs + CLOSED_ORDER_RETENTION_MS <= state.nowMs)
-                .limit(FORGET_SLICE_SIZE)
+                .takeWhile(order -> order.closeTimeMs + CLOSED_ORDER_RETENTION_MS <= state.nowMs - state.outageMs)
+                .limit(FORGET_SLICE_SIZE
+                        + (state.hasRules(RulesVersion.V3) ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0))
                 .count();
         for (long index = 0; index < dueCount; index++) {
             forgetOldestOrder();

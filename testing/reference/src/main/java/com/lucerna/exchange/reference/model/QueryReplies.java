@@ -26,6 +26,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -152,6 +153,18 @@ final class QueryReplies {
                     .triggerPriceTicks(order.triggerPriceTicks)
                     .expireTimeMs(order.expireTimeMs)
                     .createTimeMs(order.createTimeMs)
+                    .updateTimeMs(order.isVoided ? 0 : order.updateTimeMs)
+                    .requestedLots((int) order.requestedLots)
+                    .reason(
+                            order.isVoided
+                                    ? Objects.requireNonNull(order.account
+                                            .getPosition(order.market)
+                                            .voidReasons
+                                            .get(order.side))
+                                    : order.closeReason)
+                    .selfTrade(order.selfTrade)
+                    .triggerKind(order.triggerKind)
+                    .hasTriggered(order.getTriggeredFlag())
                     .clientOrderId(order.clientOrderId);
         }
         return reply.putCursor(cursor, 0, cursor.length);

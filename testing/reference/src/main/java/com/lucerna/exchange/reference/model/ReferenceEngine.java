@@ -66,6 +66,7 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
         state.position = position;
+        registry.countOutage(Math.max(state.nowMs, timeMs) - state.nowMs);
         state.nowMs = Math.max(state.nowMs, timeMs);
         pricing.applyScheduledFunding();
         timers.fireTimers();
@@ -73,7 +74,7 @@ public final class ReferenceEngine implements BatchExecutor {
         registry.removeLapsedOrders(inputs.length);
         orderEntry.fireTriggers();
         riskScan.runSlice();
-        registry.forgetClosedOrders();
+        registry.forgetClosedOrders(inputs.length);
         ledger.checkInvariants();
         byte[] records = events.drainRecords();
         int version = RulesVersion.getMessageVersion(state.rulesVersion);
@@ -162,6 +163,9 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public void setRulesVersion(int rulesVersion) {
         state.rulesVersion = rulesVersion;
+        if (!state.hasRules(RulesVersion.V3)) {
+            registry.clearLaterFields();
+        }
     }
 
     @Override

@@ -5,8 +5,8 @@ import java.util.TreeMap;
 
 /** The session of one (key, slot). */
 final class Session {
-    /** A result, with the input position of the batch that executed its command. */
-    record StoredResult(long position, Outcome outcome) {}
+    /** A result, with the input position and time of the batch that executed its command. */
+    record StoredResult(long position, long timeMs, Outcome outcome) {}
 
     final int id;
     final ExchangeState.Key key;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
@@ -190,7 +191,10 @@ final class Sessions {
                 Outcome outcome = isExpired
                         ? Outcome.createFromCode(ResultCode.EXPIRED, 0)
                         : handler.executeCommand(session.key, commands.get(index));
-                session.results.put(sequence, new Session.StoredResult(state.position, outcome));
+                session.results.put(
+                        sequence,
+                        new Session.StoredResult(
+                                state.position, state.hasRules(RulesVersion.V3) ? state.nowMs : 0, outcome));
             }
             emitResult(shardId, session, sequence);
         }
@@ -211,7 +215,7 @@ final class Sessions {
         ResultCode missingCode =
                 sequence <= session.confirmedSequence ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED;
         Session.StoredResult result = session.results.getOrDefault(
-                sequence, new Session.StoredResult(0, Outcome.createFromCode(missingCode, 0)));
+                sequence, new Session.StoredResult(0, 0, Outcome.createFromCode(missingCode, 0)));
         Outcome outcome = result.outcome();
         events.emitRecord(
                 OutputRecord.ROUTE_GATEWAY,
@@ -226,6 +230,7 @@ final class Sessions {
                         .orderId(outcome.orderId())
                         .filledLots(outcome.filledLots())
                         .remainingLots(outcome.remainingLots())
-                        .value(outcome.value()));
+                        .value(outcome.value())
+                        .timeMs(result.timeMs()));
     }
 }

@@ -1,0 +1,50 @@
+package com.lucerna.exchange.webapi.order;
+
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** The steps between a command and its reply that all order calls share. */
+public final class OrderResults {
+    private OrderResults() {}
+
+    /** Submits one command, and fails unless its result is {@code OK}. */
+    static CompletableFuture<CommandResult> executeCommand(WebAccount account, Commands command) {
+        return account.session.submit(command).getFirst().thenApply(result -> {
+            checkResult(result);
+            return result;
+        });
+    }
+
+    static void checkResult(CommandResult result) {
+        if (!result.isOk()) {
+            throw ApiException.fromResultCode(result.code());
+        }
+    }
+
+    /** Reads an order after a command. That has taken effect, so a failure of the read must not look like a refusal. */
+    static CompletableFuture<Optional<OrderState>> readBack(WebAccount account, long orderId) {
+        return account.session.readOrder(orderId, "").exceptionally(_ -> Optional.empty());
+    }
+
+    /** Returns a list with each item's reply or error. */
+    static CompletableFuture<JsonNode> collectBatch(Stream<CompletableFuture<JsonNode>> items) {
+        return collectAll(items.map(item -> item.exceptionally(
+                                failure -> ApiException.fromFailure(failure).toJson()))
+                        .toList())
+                .thenApply(replies -> Json.createArray(replies.stream()));
+    }
+
+    public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

@@ -1,0 +1,116 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.Inputs;
+import com.lucerna.exchange.reference.driver.Queries;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How long a client order id stays reserved, and what a query tells of a known order. */
+final class KnownOrderScenarioTest extends ScenarioSupport {
+    private static final String CLIENT_ORDER_ID = "once";
+
+    @Test
+    void gapInTheLogCountsAsOneSecondOfRetention() {
+        createAmpleTraders(A);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+        driver.advanceTime(12_000);
+        serveFor(8_500);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+        serveFor(500);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void retentionPausesWhileNoSessionIsConnected() {
+        createAmpleTraders(A);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+        driver.executeInputs(Inputs.encodeShardLost(0));
+        serveFor(15_000);
+        driver.logInKey(A, false);
+        serveFor(9_500);
+        assertThat(queryOrders().count()).isOne();
+        serveFor(500);
+        assertThat(queryOrders().count()).isZero();
+    }
+
+    @Test
+    void returnToRulesVersion2KeepsTheRemainingRetention() {
+        createAmpleTraders(A);
+        driver.advanceTime(12_000);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+        executor.setRulesVersion(2);
+        serveFor(9_500);
+        assertThat(queryOrders().next().updateTimeMs()).isZero();
+        serveFor(500);
+        assertThat(queryOrders().count()).isZero();
+    }
+
+    @Test
+    void queryReportsTheLastEventAndTheRequestedQuantity() {
+        createAmpleTraders(A, B);
+        executeTrade(A, B, 3, 100);
+        long createTimeMs = driver.getTimeMs();
+        ResultDecoder result = placeOrder(A, Side.SELL, 5, 101, order -> {
+            order.isReduceOnly = true;
+            order.clientOrderId = CLIENT_ORDER_ID;
+        });
+        assertThat(result.timeMs()).isEqualTo(createTimeMs);
+        serveFor(500);
+        assertThat(queryOrders().next().updateTimeMs()).isEqualTo(createTimeMs);
+
+        placeOrder(B, Side.BUY, 2, 101);
+        serveFor(500);
+        assertThat(queryOrders().next().updateTimeMs()).isEqualTo(createTimeMs + 500);
+
+        driver.sendCommand(A, Commands.encodeAmend(0, CLIENT_ORDER_ID, 1, convertToTicks(102)));
+        serveFor(500);
+        OrdersReplyDecoder.OrdersDecoder order = queryOrders().next();
+        assertThat(order.reason()).isEqualTo(OrderReason.AMENDED);
+        assertThat(order.requestedLots()).isEqualTo(5);
+        assertThat(List.of(order.createTimeMs(), order.updateTimeMs(), order.quantityLots(), order.priceTicks()))
+                .containsExactly(createTimeMs, createTimeMs + 1_000, 3L, convertToTicks(101));
+    }
+
+    @Test
+    void updateTimeIsExactAtAnyAge() {
+        createAmpleTraders(A);
+        long createTimeMs = driver.getTimeMs();
+        placeOrder(A, Side.BUY, 10, 99, order -> order.clientOrderId = CLIENT_ORDER_ID);
+        long lots = 10;
+        for (long ageMs : new long[] {0, 65_533, 65_534, 65_535, 100_000}) {
+            driver.setTimeMs(createTimeMs + ageMs);
+            driver.sendCommand(A, Commands.encodeAmend(0, CLIENT_ORDER_ID, --lots, 0));
+            assertThat(queryOrders().next().updateTimeMs()).isEqualTo(createTimeMs + ageMs);
+        }
+    }
+
+    private ResultCode placeImmediateOrder() {
+        return placeOrder(A, Side.BUY, 1, 100, order -> {
+                    order.timeInForce = TimeInForce.IOC;
+                    order.clientOrderId = CLIENT_ORDER_ID;
+                })
+                .code();
+    }
+
+    /** Executes the empty batches of an idle leader. */
+    private void serveFor(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 500) {
+            driver.advanceTime(500);
+        }
+    }
+
+    private OrdersReplyDecoder.OrdersDecoder queryOrders() {
+        return executor.answerQuery(A, Queries.encodeOrder(0, CLIENT_ORDER_ID))
+                .decodeAs(OrdersReplyDecoder.class)
+                .orders();
+    }
+}
