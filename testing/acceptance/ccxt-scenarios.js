@@ -133,6 +133,18 @@ test("enters orders over WebSocket", async () => {
   assert.equal((await maker.cancelOrderWs(order.id, SYMBOL)).status, "canceled");
 });
 
+test("runs the start-up calls of a bot, and places and cancels a stop", async () => {
+  await taker.setLeverage(5, SYMBOL);
+  await taker.setMarginMode("cross", SYMBOL);
+  assert.equal((await taker.fetchPositionMode(SYMBOL)).hedged, false);
+  assert.equal((await taker.fetchTradingFee(SYMBOL)).taker, 0.0005);
+  const stop = await taker.createOrder(SYMBOL, "market", "sell", 1, undefined, { stopLossPrice: 90 });
+  const [listed] = await takerElsewhere.fetchOpenOrders(SYMBOL, undefined, undefined, { trigger: true });
+  assert.deepEqual([listed.id, listed.status, listed.triggerPrice], [stop.id, "open", 90]);
+  await taker.cancelOrder(stop.id, SYMBOL, { trigger: true });
+  assert.deepEqual(await listOpenPrices(taker), []);
+});
+
 test("cancels by the dead-man switch", async () => {
   await maker.createOrder(SYMBOL, "limit", "buy", 1, 96);
   await maker.fapiPrivatePostCountdownCancelAll({ symbol: "BTCUSDT", countdownTime: 200 });

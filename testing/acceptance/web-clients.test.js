@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Deployment, ROOT, createTemporaryDirectory } from "./deployment.js";
 
-test("CCXT trades through the web API", async (context) => {
+async function runScenarios(context, fileName) {
   const deployment = new Deployment(createTemporaryDirectory());
   await deployment.run("init", "--base-port", 0, "--epoch-s", 3, "--faucet");
   context.after(() => deployment.close());
@@ -18,11 +18,14 @@ test("CCXT trades through the web API", async (context) => {
   };
   const child = spawn(
     process.execPath,
-    ["--test", "--test-force-exit", "--test-reporter=spec", join(ROOT, "testing/acceptance", "ccxt-scenarios.js")],
+    ["--test", "--test-force-exit", "--test-reporter=spec", join(ROOT, "testing/acceptance", fileName)],
     {
       env,
       stdio: ["ignore", 2, 2],
     },
   );
   assert.deepEqual(await once(child, "exit"), [0, null]);
-});
+}
+
+test("CCXT trades through the web API", (context) => runScenarios(context, "ccxt-scenarios.js"));
+test("Binance's SDK trades through the web API", (context) => runScenarios(context, "binance-scenarios.js"));
