@@ -28,7 +28,8 @@
   <!-- Sent on connection, on each change and every 50 ms. LEADER means ready for inputs: a shard uses the LEADER
        with the highest (generation, term), and resends all that is unanswered whenever that pair, or its link,
        changes, or the role returns to LEADER. From SEAL until ABORT the leader reports FOLLOWER. timeMs is the log time
-       that the operator would assign now. nextGeneration is the announced or succeeding cluster, or 0. -->
+       that the operator would assign now. nextGeneration is the announced or succeeding cluster, or 0.
+       A shard uses no operator whose historyId differs from its own. -->
   <sbe:message name="OperatorStatus" id="171">
     <field name="generation" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
@@ -38,6 +39,7 @@
     <field name="verifiedPosition" id="6" type="int64"/>
     <field name="timeMs" id="7" type="int64"/>
     <field name="nextGeneration" id="8" type="int32"/>
+    <field name="historyId" id="20" type="OptionalInt64" sinceVersion="2"/>
   </sbe:message>
   <!-- A message list of inputs, at most 64 KiB, starting with a SourceInput. Dropped unless the operator leads that
        generation and term. -->

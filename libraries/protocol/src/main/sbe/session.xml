@@ -81,10 +81,12 @@
   </sbe:message>
 
   <!-- ===== Gateway to client (150-169) ===== -->
-  <!-- The first frame of a connection. -->
+  <!-- The first frame of a connection. historyId changes when the exchange is restored with a loss. A client that saw
+       another value must discard its books, orders, positions and unanswered requests, and resume no stream. -->
   <sbe:message name="Hello" id="150">
     <field name="gatewayIndex" id="1" type="uint16"/>
     <field name="challenge" id="2" type="Bytes32"/>
+    <field name="historyId" id="3" type="OptionalInt64" sinceVersion="2"/>
   </sbe:message>
   <!-- lastSequence is the last executed number of the session, and timeMs the log time. Unless ACCEPTED, the
        connection closes; with STALE_CONNECTION, connectionNumber is the number to exceed. -->

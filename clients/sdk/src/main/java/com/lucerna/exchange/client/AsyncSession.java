@@ -84,7 +84,7 @@ public final class AsyncSession {
             futures.add(future);
             if (firstSequence == ExchangeSession.NOT_SUBMITTED) {
                 Refusal refusal = session.isConnected() ? Refusal.OVERLOADED : Refusal.NOT_CONNECTED;
-                future.completeExceptionally(new ExchangeException.Refused(refusal, 0));
+                future.completeExceptionally(createRefusal(refusal, 0));
             } else {
                 pendingCommands.put(firstSequence + index, future);
             }
@@ -94,7 +94,7 @@ public final class AsyncSession {
 
     public <T> CompletableFuture<T> read(byte[] query, ReplyDecoder<T> decoder) {
         if (session.isClosed()) {
-            return CompletableFuture.failedFuture(new ExchangeException.Refused(Refusal.NOT_CONNECTED, 0));
+            return CompletableFuture.failedFuture(createRefusal(Refusal.NOT_CONNECTED, 0));
         }
         var future = new CompletableFuture<T>();
         pendingQueries.put(session.read(query), new PendingQuery<>(decoder, future));
@@ -162,8 +162,15 @@ public final class AsyncSession {
         failPending("the session was closed");
     }
 
+    /** A caller without a listener learns of a replaced history from every call. */
+    private ExchangeException createRefusal(Refusal refusal, int retryAfterMs) {
+        return session.isHistoryReplaced()
+                ? new ExchangeException.SessionFailed(GatewayConnector.HISTORY_REPLACED, /* isHistoryReplaced= */ true)
+                : new ExchangeException.Refused(refusal, retryAfterMs);
+    }
+
     private void failPending(String reason) {
-        var failure = new ExchangeException.SessionFailed(reason);
+        var failure = new ExchangeException.SessionFailed(reason, session.isHistoryReplaced());
         firstLogin.completeExceptionally(failure);
         List<CompletableFuture<CommandResult>> futures = new ArrayList<>(pendingCommands.values());
         pendingCommands.clear();
@@ -202,7 +209,7 @@ public final class AsyncSession {
         public void onRefused(long sequence, Refusal refusal, int retryAfterMs) {
             CompletableFuture<CommandResult> future = pendingCommands.remove(sequence);
             if (future != null) {
-                future.completeExceptionally(new ExchangeException.Refused(refusal, retryAfterMs));
+                future.completeExceptionally(createRefusal(refusal, retryAfterMs));
             }
         }
 
@@ -227,7 +234,7 @@ public final class AsyncSession {
         public void onReadRefused(long readId, Refusal refusal) {
             PendingQuery<?> query = pendingQueries.remove(readId);
             if (query != null) {
-                query.future().completeExceptionally(new ExchangeException.Refused(refusal, 0));
+                query.future().completeExceptionally(createRefusal(refusal, 0));
             }
         }
 

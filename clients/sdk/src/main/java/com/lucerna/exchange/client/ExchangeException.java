@@ -89,8 +89,20 @@ public abstract sealed class ExchangeException extends RuntimeException {
     public static final class SessionFailed extends ExchangeException {
         private static final long serialVersionUID = 1L;
 
+        private final boolean isHistoryReplaced;
+
         SessionFailed(String reason) {
+            this(reason, /* isHistoryReplaced= */ false);
+        }
+
+        SessionFailed(String reason, boolean isHistoryReplaced) {
             super(reason);
+            this.isHistoryReplaced = isHistoryReplaced;
+        }
+
+        /** See {@link ExchangeSession#isHistoryReplaced()}. */
+        public boolean isHistoryReplaced() {
+            return isHistoryReplaced;
         }
     }
 }

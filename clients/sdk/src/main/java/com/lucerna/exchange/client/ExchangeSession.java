@@ -220,6 +220,11 @@ public final class ExchangeSession {
         return isClosed;
     }
 
+    /** Returns whether the session has failed because the exchange was restored, so that what it reported may be undone. */
+    public boolean isHistoryReplaced() {
+        return connector.isHistoryReplaced();
+    }
+
     public int getAccountId() {
         return accountId;
     }

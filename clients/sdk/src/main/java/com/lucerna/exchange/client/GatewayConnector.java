@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * so that leaving a draining or slow gateway does not look like a disconnect.
  */
 final class GatewayConnector implements LinkListener {
+    static final String HISTORY_REPLACED =
+            "the exchange was restored, and its history was replaced; discard all books, orders and positions, and start a new session";
+
     private static final int MIN_BACKOFF_MS = 20;
     private static final int MAX_BACKOFF_MS = 500;
     /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
@@ -58,6 +61,8 @@ final class GatewayConnector implements LinkListener {
     private int timeoutCount;
     private long deadlineMs;
     private long connectionNumber;
+    private long historyId;
+    private boolean isHistoryReplaced;
 
     GatewayConnector(ExchangeSession session, SessionGroup group, SessionOptions options) {
         this.session = session;
@@ -132,6 +137,10 @@ final class GatewayConnector implements LinkListener {
     @Nullable
     Link getLink() {
         return established;
+    }
+
+    boolean isHistoryReplaced() {
+        return isHistoryReplaced;
     }
 
     int getGatewayIndex() {
@@ -254,6 +263,12 @@ final class GatewayConnector implements LinkListener {
     }
 
     private void sendLogin(Link link, HelloDecoder hello) {
+        if (session.hasLoggedIn() && hello.historyId() != historyId) {
+            isHistoryReplaced = true;
+            session.handleFailure(HISTORY_REPLACED);
+            return;
+        }
+        historyId = hello.historyId();
         connectionNumber = session.hasLoggedIn()
                 ? connectionNumber + 1
                 : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(group.epochClock.time()));

@@ -24,9 +24,15 @@ public final class DirectVolume implements Volume {
     private static final OpenOption DIRECT_OPTION = findDirectOption();
 
     private final Path directory;
+    private final String ownerId;
 
     /** Creates {@code directory} if it does not exist. */
     public DirectVolume(Path directory) {
+        this(directory, "");
+    }
+
+    public DirectVolume(Path directory, String ownerId) {
+        this.ownerId = ownerId;
         this.directory = directory.toAbsolutePath();
         try {
             createDirectoryDurably(this.directory);
@@ -95,6 +101,11 @@ public final class DirectVolume implements Volume {
     @Override
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public String getOwnerId() {
+        return ownerId;
     }
 
     @Override

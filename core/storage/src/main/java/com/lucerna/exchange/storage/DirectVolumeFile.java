@@ -14,6 +14,7 @@ final class DirectVolumeFile implements VolumeFile {
     /** Also the largest single read, so that a long read does not occupy the device ahead of a log write. */
     private static final int BOUNCE_BUFFER_BYTES = 256 << 10;
 
+    private static final int BULK_REQUEST_BYTES = 16 << 20;
     private static final ThreadLocal<ByteBuffer> BOUNCE_BUFFER =
             ThreadLocal.withInitial(() -> Volume.allocateBuffer(BOUNCE_BUFFER_BYTES));
 
@@ -55,12 +56,21 @@ final class DirectVolumeFile implements VolumeFile {
 
     @Override
     public int read(long position, ByteBuffer target) {
+        return readInRequests(position, target, BOUNCE_BUFFER_BYTES);
+    }
+
+    @Override
+    public int readBulk(long position, ByteBuffer target) {
+        return readInRequests(position, target, BULK_REQUEST_BYTES);
+    }
+
+    private int readInRequests(long position, ByteBuffer target, int maxRequestBytes) {
         try {
             int totalBytes = 0;
             while (target.hasRemaining()) {
                 long nextPosition = position + totalBytes;
                 int readBytes = isAligned(nextPosition, target)
-                        ? readAligned(nextPosition, target)
+                        ? readAligned(nextPosition, target, maxRequestBytes)
                         : readUnaligned(nextPosition, target);
                 if (readBytes <= 0) {
                     break;
@@ -103,9 +113,9 @@ final class DirectVolumeFile implements VolumeFile {
         }
     }
 
-    private int readAligned(long position, ByteBuffer target) throws IOException {
+    private int readAligned(long position, ByteBuffer target, int maxRequestBytes) throws IOException {
         int limit = target.limit();
-        target.limit(Math.min(limit, target.position() + BOUNCE_BUFFER_BYTES));
+        target.limit(Math.min(limit, target.position() + maxRequestBytes));
         try {
             return channel.read(target, position);
         } finally {

@@ -15,9 +15,12 @@ final class LogScanner {
     private final List<Segment> remainingSegments = new ArrayList<>();
     private final long salt;
     private final int chunkBytes;
+    private final boolean isBulk;
     private @Nullable String damage;
 
-    LogScanner(Volume volume, long salt, int chunkBytes) {
+    /** With {@code isBulk} it reads in large requests, which suits a volume that no operator is writing to. */
+    LogScanner(Volume volume, long salt, int chunkBytes, boolean isBulk) {
+        this.isBulk = isBulk;
         this.salt = salt;
         this.chunkBytes = chunkBytes;
         for (long sequence : Segment.listSequences(volume)) {
@@ -71,7 +74,7 @@ final class LogScanner {
                         + header.firstIndex();
             }
             remainingSegments.removeFirst();
-            int length = segment.file.read(0, buffer.clear());
+            int length = isBulk ? segment.file.readBulk(0, buffer.clear()) : segment.file.read(0, buffer.clear());
             scanEntries(segment, header, buffer.clear(), length);
             // For every segment but the last, the next header states how many entries it must hold.
             boolean isLast = remainingSegments.isEmpty() || readHeader(remainingSegments.getFirst()) == null;
@@ -105,8 +108,7 @@ final class LogScanner {
     }
 
     private static @Nullable SegmentHeader readHeader(Segment segment) {
-        ByteBuffer buffer = ByteBuffer.allocate(SegmentHeader.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        return SegmentHeader.decode(buffer, segment.file.read(0, buffer), segment.sequence);
+        return SegmentHeader.readHeader(segment.file, segment.sequence);
     }
 
     /** Applies the header's truncation or reset. Returns false if it does not continue the entries found so far. */

@@ -10,14 +10,26 @@ public final class OfflineLogReader extends RecordReader {
 
     /** Validates the whole log. Its last entries may never have been committed. */
     public OfflineLogReader(Volume volume) {
-        if (!volume.listNames().contains(StateFile.NAME)) {
+        if (!hasLog(volume)) {
             throw new UserInputException(volume + " holds no log");
         }
         try (var stateFile = new StateFile(volume.open(StateFile.NAME))) {
             StateFile.State state = stateFile.read();
-            scanner = new LogScanner(volume, state == null ? 1 : state.salt(), LogSettings.DEFAULT.getChunkBytes());
+            scanner = new LogScanner(
+                    volume, state == null ? 1 : state.salt(), LogSettings.DEFAULT.getChunkBytes(), /* isBulk= */ false);
         }
         scanner.getRemainingSegments().forEach(segment -> segment.file.close());
+    }
+
+    public static boolean hasLog(Volume volume) {
+        return volume.listNames().contains(StateFile.NAME);
+    }
+
+    /** Returns the term at {@code index}, which may be the base index, or -1 outside the log. */
+    public long findTerm(long index) {
+        return index < getBaseIndex() || index > getLastIndex()
+                ? -1
+                : scanner.getTerms().getTerm(index);
     }
 
     /** Returns the index just before the first entry. */

@@ -30,7 +30,7 @@ record RecoveredLog(
                     Segment.listSequences(volume).isEmpty() ? DiskCondition.EMPTY : DiskCondition.DAMAGED;
             saved = new StateFile.State(condition, RANDOM.nextLong() | 1, 0, RaftNode.NO_NODE);
         }
-        var scanner = new LogScanner(volume, saved.salt(), settings.getChunkBytes());
+        var scanner = new LogScanner(volume, saved.salt(), settings.getChunkBytes(), /* isBulk= */ true);
         boolean isDamaged = scanner.getDamage() != null;
         StateFile.State state = isDamaged && saved.condition() == DiskCondition.INTACT
                 ? new StateFile.State(DiskCondition.DAMAGED, saved.salt(), saved.term(), saved.votedFor())
@@ -54,7 +54,12 @@ record RecoveredLog(
             unusedSegments = List.of();
         }
         return new RecoveredLog(
-                stateFile, state, scanner.getIndex(), scanner.getTerms(), unusedSegments, RANDOM.nextLong());
+                stateFile,
+                state,
+                scanner.getIndex(),
+                scanner.getTerms(),
+                unusedSegments,
+                OwnerTag.createNonce(volume, RANDOM.nextInt()));
     }
 
     private static void quarantine(Volume volume, Segment segment) {

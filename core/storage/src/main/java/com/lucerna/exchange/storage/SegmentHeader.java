@@ -1,6 +1,7 @@
 package com.lucerna.exchange.storage;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * segments, which makes a truncation atomic.
  *
  * @param isReset whether the entries before {@code firstIndex} are removed too
- * @param nonce differs between starts of the process, so that the remains of a torn write never join a later chain
+ * @param nonce differs between starts of the process, so that the remains of a torn write never join a later chain.
+ *     It also holds the {@link OwnerTag}.
  */
 record SegmentHeader(long sequence, long firstIndex, long previousTerm, boolean isReset, long nonce) {
     static final int BYTES = 44;
@@ -17,6 +19,11 @@ record SegmentHeader(long sequence, long firstIndex, long previousTerm, boolean 
     private static final int MAGIC = 0x474F4C4C;
     private static final short VERSION = 1;
     private static final int CHECKSUM_OFFSET = BYTES - Integer.BYTES;
+
+    static @Nullable SegmentHeader readHeader(VolumeFile file, long expectedSequence) {
+        ByteBuffer buffer = ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        return decode(buffer, file.read(0, buffer), expectedSequence);
+    }
 
     /** Returns the header in {@code buffer}, or null if it is invalid or left over from the file's previous use. */
     static @Nullable SegmentHeader decode(ByteBuffer buffer, int length, long expectedSequence) {

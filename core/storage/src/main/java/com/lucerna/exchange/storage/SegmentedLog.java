@@ -8,6 +8,7 @@ import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -78,8 +79,17 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
                 || !Segment.listSequences(volume).isEmpty()) {
             throw new UserInputException(volume + " already holds a log");
         }
+        startSegmentOffline(volume, settings, SegmentedLog::markIntact);
+    }
+
+    /** Makes the log of a stopped operator that of {@link Volume#getOwnerId()}, by continuing it in a new segment. */
+    public static void adoptLog(Volume volume, LogSettings settings) {
+        startSegmentOffline(volume, settings, _ -> {});
+    }
+
+    private static void startSegmentOffline(Volume volume, LogSettings settings, Consumer<SegmentedLog> preparation) {
         try (SegmentedLog log = open(volume, settings, new Metrics(), () -> {}, () -> {}, () -> {})) {
-            log.markIntact();
+            preparation.accept(log);
             boolean hasWorked = true;
             while (hasWorked) {
                 hasWorked = log.allocator.runStep() || log.writer.writePending() > 0;

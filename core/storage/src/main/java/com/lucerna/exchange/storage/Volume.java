@@ -30,6 +30,11 @@ public interface Volume {
 
     long getFreeBytes();
 
+    /** Returns the text that a log on this volume tags its new segments with; see {@link OwnerTag}. */
+    default String getOwnerId() {
+        return "";
+    }
+
     /** Excludes other processes until the returned action is run or this process ends. Throws if one holds the lock. */
     default Runnable acquireLock() {
         return () -> {};

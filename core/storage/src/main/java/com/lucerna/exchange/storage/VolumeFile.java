@@ -28,6 +28,11 @@ public interface VolumeFile extends AutoCloseable {
      */
     int read(long position, ByteBuffer target);
 
+    /** As {@link #read}, but in large requests, which are faster and would delay a concurrent write of the log. */
+    default int readBulk(long position, ByteBuffer target) {
+        return read(position, target);
+    }
+
     long getSizeBytes();
 
     /** Shortens the file to {@code sizeBytes}, which need not be aligned, and syncs it. */

@@ -28,9 +28,9 @@ public record ApiKey(int keyId, String secret) {
         return computeToken("lucerna-web-key-v1");
     }
 
-    /** Returns the token that opens this key's user data stream in the web API, and nothing else. */
-    public String computeListenKey() {
-        return computeToken("lucerna-listen-key-v1");
+    /** Returns the token that opens this key's user data stream in the web API, and nothing else, until the next restore. */
+    public String computeListenKey(long historyId) {
+        return computeToken("lucerna-listen-key-v1" + (historyId == 0 ? "" : ":" + historyId));
     }
 
     private String computeToken(String purpose) {

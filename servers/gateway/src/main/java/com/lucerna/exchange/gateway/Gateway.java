@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.feed.FeedSource;
@@ -33,6 +34,7 @@ public final class Gateway {
     private final Metrics metrics;
     private final Map<Integer, AccountBudget> budgetsByAccountId = new ConcurrentHashMap<>();
     private List<FeedSource> relays = List.of();
+    private ExchangeHistory history = ExchangeHistory.ORIGINAL;
     private ShardRoles roles = new ShardRoles(1);
 
     /**
@@ -70,6 +72,15 @@ public final class Gateway {
     /** Names the gateways that relay the public feeds to this one, before any shard is created. */
     public void setRelays(List<FeedSource> relays) {
         this.relays = List.copyOf(relays);
+    }
+
+    /** Names the history of a restored exchange, before any shard is created. */
+    public void setHistory(ExchangeHistory history) {
+        this.history = history;
+    }
+
+    ExchangeHistory getHistory() {
+        return history;
     }
 
     List<FeedSource> getRelays() {

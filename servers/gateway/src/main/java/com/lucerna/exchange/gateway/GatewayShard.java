@@ -66,7 +66,7 @@ public final class GatewayShard implements Agent {
         nextTickNs = systemClock.nanoTime();
         clock.update(nextTickNs);
         metrics = new ShardMetrics(gateway.getMetrics().withLabel("shard", shardIndex));
-        var linkContext = new OperatorLink.Context(shardId, network, clock);
+        var linkContext = new OperatorLink.Context(shardId, gateway.getHistory().historyId(), network, clock);
         var clusterListener = new ClusterListener();
         cluster = new ClusterLinks(linkContext, gateway.getDirectory(), gateway.getWatermarkStore(), clusterListener);
         queue = new InputQueue(settings);

@@ -64,6 +64,7 @@ final class SessionService {
                         parts.output()
                                 .begin(helloEncoder)
                                 .gatewayIndex(gateway.getIndex())
+                                .historyId(gateway.getHistory().historyId())
                                 .putChallenge(challenge, 0, challenge.length));
     }
 
@@ -76,6 +77,13 @@ final class SessionService {
             return false;
         }
         client.link.markAuthenticated();
+        // An SDK numbers its reconnects from the time of its first login, so this also ends the session of one that
+        // reads no historyId.
+        long minConnectionNumber = MILLISECONDS.toMicros(gateway.getHistory().restoredAtMs());
+        if (login.connectionNumber() <= minConnectionNumber) {
+            rejectLogin(client, LoginStatus.STALE_CONNECTION, minConnectionNumber);
+            return false;
+        }
         return true;
     }
 

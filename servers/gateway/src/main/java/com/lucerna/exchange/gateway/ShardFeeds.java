@@ -26,6 +26,7 @@ final class ShardFeeds {
             Feeds.QueryListener listener) {
         var relayContext = new OperatorLink.Context(
                 context.shardId(),
+                context.historyId(),
                 new RelayNetwork(
                         context.network(),
                         gateway.deriveKeys(Limits.OBSERVER_KEY_ID).findFirst().orElseThrow()),
@@ -41,7 +42,8 @@ final class ShardFeeds {
                         new RelaySelector(relayContext, gateway.getRelays(), cluster),
                         random,
                         dispatcher);
-        relay = new FeedRelay(relayedFeeds == null ? operatorFeeds : relayedFeeds, cluster, context.clock());
+        relay = new FeedRelay(
+                relayedFeeds == null ? operatorFeeds : relayedFeeds, cluster, context.historyId(), context.clock());
     }
 
     FeedRelay getRelay() {

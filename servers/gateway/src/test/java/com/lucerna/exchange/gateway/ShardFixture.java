@@ -4,6 +4,7 @@ import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
@@ -45,6 +46,10 @@ final class ShardFixture {
     }
 
     ShardFixture(Watermark watermark, int gatewayIndex, List<FeedSource> relays) {
+        this(watermark, gatewayIndex, relays, ExchangeHistory.ORIGINAL);
+    }
+
+    ShardFixture(Watermark watermark, int gatewayIndex, List<FeedSource> relays, ExchangeHistory history) {
         savedWatermark = watermark;
         List<ClusterEndpoints> clusters = new ArrayList<>();
         for (int generation = 1; generation <= 2; generation++) {
@@ -78,6 +83,7 @@ final class ShardFixture {
                 store,
                 new Metrics());
         gateway.setRelays(relays);
+        gateway.setHistory(history);
         relays.forEach(relay -> network.addServer(relay.address(), link -> {
             link.peer = relay.identity();
             relayLinks.add(link);

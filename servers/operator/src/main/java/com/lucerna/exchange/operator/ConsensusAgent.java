@@ -104,6 +104,9 @@ final class ConsensusAgent implements Agent {
             nextHousekeepingNs = nowNs + HOUSEKEEPING_INTERVAL_NS;
             parts.peerProtocol.sendStatusToPeers();
             parts.catchUp.expireTarget(nowNs);
+            if (parts.sequencer.isAccepting() && parts.catchUp.isEpochSplitDue()) {
+                parts.coordinator.requestEpochEnd();
+            }
             parts.pruner.pruneLog();
             parts.coordinator.certifyAbortIfDue();
             reportUpdater.run();

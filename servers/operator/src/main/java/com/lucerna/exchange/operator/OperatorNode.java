@@ -14,6 +14,7 @@ import com.lucerna.exchange.operator.snapshot.SnapshotCallbacks;
 import com.lucerna.exchange.operator.snapshot.certification.MemberKey;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPoller;
+import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -36,13 +37,14 @@ public final class OperatorNode {
     private final Map<AgentRole, Agent> agents = new EnumMap<>(AgentRole.class);
     private final ConsensusParts consensus;
     private final OperatorReporter reporter;
+    private final SnapshotAgent snapshots;
 
     /** Creates the agents, and listens on the peer, order, feed and snapshot ports. */
     public OperatorNode(OperatorSpec spec, OperatorEnvironment environment) {
         var pipeline = new Pipeline(spec.settings().pipelineSlotCount());
         var feedQueries = new FeedQueries(spec.settings().pipelineSlotCount() / 4);
         var isLogSpaceLow = new AtomicBoolean();
-        var snapshots = createSnapshotAgent(spec, environment, isLogSpaceLow);
+        snapshots = createSnapshotAgent(spec, environment, isLogSpaceLow);
         var registry = new RegistryPoller(
                 environment.registry(), environment.nanoClock(), environment.getWaker(AgentRole.CONSENSUS));
         var engine = new EngineAgent(
@@ -97,6 +99,11 @@ public final class OperatorNode {
                 settings,
                 environment.nanoClock(),
                 environment.metrics());
+    }
+
+    /** Takes ownership of {@code preload}. Call it before the agents run. */
+    public void setPreload(SnapshotPreload preload) {
+        snapshots.setPreload(preload);
     }
 
     public Map<AgentRole, Agent> getAgents() {

@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.GatewayExtension;
@@ -103,7 +104,8 @@ public final class WebApiExtension implements GatewayExtension {
                 connectionLoops,
                 new InetSocketAddress(gateway.host(), gateway.webPort()),
                 createTlsContext(deployment, gatewayIndex),
-                settings.createPolicy(masterSecrets, clock),
+                settings.createPolicy(
+                        masterSecrets, ExchangeHistory.loadHistory(deployment).historyId(), clock),
                 new WebApi(publicData, accounts, info, clock));
         stopActions.push(server::close);
         if (!"false".equals(System.getProperty("lucerna.warmup"))) {

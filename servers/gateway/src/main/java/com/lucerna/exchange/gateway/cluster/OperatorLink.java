@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageValidator;
@@ -52,7 +53,7 @@ public final class OperatorLink {
     }
 
     /** What all links of one shard share. */
-    public record Context(int shardId, Network network, NanoClock clock) {
+    public record Context(int shardId, long historyId, Network network, NanoClock clock) {
         /** Returns a number that differs by one between neighboring shards and between neighboring gateways. */
         public int getSpreadIndex() {
             return shardId / Limits.MAX_SHARDS_PER_GATEWAY + shardId % Limits.MAX_SHARDS_PER_GATEWAY;
@@ -259,7 +260,13 @@ public final class OperatorLink {
             lastReceiveNs = context.clock().nanoTime();
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == OperatorStatusDecoder.TEMPLATE_ID) {
-                applyStatus(wrapDecoder(statusDecoder, buffer, offset));
+                if (wrapDecoder(statusDecoder, buffer, offset).historyId() != context.historyId()) {
+                    disconnect("the operator has history_id=" + statusDecoder.historyId()
+                            + " and this gateway history_id=" + context.historyId() + "; give both the "
+                            + ExchangeHistory.FILE_NAME + " of the last restore");
+                    return;
+                }
+                applyStatus(statusDecoder);
             }
             handler.onMessage(OperatorLink.this, templateId, buffer, offset);
         }

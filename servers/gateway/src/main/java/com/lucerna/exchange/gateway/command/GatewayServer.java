@@ -1,7 +1,9 @@
 package com.lucerna.exchange.gateway.command;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.Gateway;
@@ -14,14 +16,15 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.CertificateCheck;
 import com.lucerna.exchange.transport.InProcessNetwork;
 import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -71,7 +74,10 @@ final class GatewayServer implements AutoCloseable {
         String nodeName = Deployment.getGatewayName(gatewayIndex);
         GatewaySettings settings = deployment.loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS);
         List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, nodeName);
-        Path dataDirectory = Files.createDirectories(deployment.getDataDirectory(nodeName));
+        CertificateCheck.checkCertificate(
+                deployment, nodeName, new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, gatewayIndex));
+        Path dataDirectory = deployment.getDataDirectory(nodeName);
+        DirectoryOwner.describeServer(deployment, nodeName).claimDirectory(dataDirectory);
         lockDirectory(dataDirectory);
 
         var watermarkStore = new FileWatermarkStore(dataDirectory);
@@ -84,7 +90,9 @@ final class GatewayServer implements AutoCloseable {
         var metrics = new Metrics();
         var gateway = new Gateway(
                 gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
+        gateway.setHistory(ExchangeHistory.loadHistory(deployment));
         gateway.setRelays(RelayTree.listSources(deployment.exchange(), gatewayIndex));
+
         startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
             extension.start(deployment, gatewayIndex, metrics, this::createExtensionNetwork);

@@ -158,9 +158,11 @@ public final class FeedRelay {
     private final MessageWriter writer = new MessageWriter();
     private final StreamRecordsEncoder recordsEncoder = new StreamRecordsEncoder();
     private final OperatorStatusEncoder statusEncoder = new OperatorStatusEncoder();
+    private final long historyId;
     private long nextStatusNs;
 
-    public FeedRelay(Feeds feeds, ClusterLinks cluster, NanoClock clock) {
+    public FeedRelay(Feeds feeds, ClusterLinks cluster, long historyId, NanoClock clock) {
+        this.historyId = historyId;
         this.feeds = feeds;
         this.cluster = cluster;
         this.clock = clock;
@@ -180,6 +182,7 @@ public final class FeedRelay {
             downstream.sendRecords();
             if (isStatusDue) {
                 downstream.send(writer.begin(statusEncoder)
+                        .historyId(historyId)
                         .verifiedPosition(feeds.getSourcePosition())
                         .role(feeds.isWorking(nowNs) && !isDraining ? OperatorRole.FOLLOWER : OperatorRole.RECOVERING));
             }

@@ -48,7 +48,7 @@ public record RelayNetwork(Network sockets, ApiKey observerKey) implements Netwo
         LoginEncoder login = writer.begin(new LoginEncoder())
                 .keyId(observerKey.keyId())
                 .slot(RELAY_SLOT)
-                .connectionNumber(1);
+                .connectionNumber(Long.MAX_VALUE);
         byte[] proof = observerKey.computeLoginProof(challenge, writer.getBuffer(), 0);
         link.send(writer.getBuffer(), 0, MessageWriter.getMessageLength(login.putProof(proof, 0, proof.length)));
         link.flush();

@@ -2,18 +2,22 @@ package com.lucerna.exchange.operator.command;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.operator.AgentRole;
 import com.lucerna.exchange.operator.OperatorEnvironment;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.ownership.OperatorKeys;
+import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.HttpRegistry;
-import com.lucerna.exchange.storage.DirectVolume;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -27,6 +31,7 @@ import java.security.SecureRandom;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -56,13 +61,21 @@ final class OperatorServer {
                 cluster,
                 cluster.sourceGeneration() == 0 ? null : deployment.loadCluster(cluster.sourceGeneration()),
                 operatorId,
-                deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT));
+                deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT),
+                ExchangeHistory.loadHistory(deployment).historyId());
 
         String name = Deployment.getOperatorName(generation, operatorId);
+        OperatorVolumes volumes = OperatorVolumes.claimVolumes(deployment, generation, operatorId);
+        Optional<SnapshotPreload> preload = SnapshotPreload.startPreload(
+                volumes.snapshotVolume(),
+                rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion),
+                Thread.ofPlatform().name("snapshot-preload").daemon()::start);
+        WarmUp.startCompilerWarmUp();
+        OperatorKeys.checkKeys(deployment, generation, operatorId);
         LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
         TlsCredentials credentials = TlsCredentials.load(deployment, name);
         log = SegmentedLog.open(
-                new DirectVolume(deployment.getDataDirectory(name)),
+                volumes.logVolume(),
                 logSettings,
                 metrics,
                 writerLoop::wake,
@@ -81,7 +94,7 @@ final class OperatorServer {
                         log,
                         log::getFreeBytes,
                         logSettings.maxBytes(),
-                        new DirectVolume(deployment.getSnapshotDirectory(name)),
+                        volumes.snapshotVolume(),
                         deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
                         DeploymentIdentities.loadSigningKey(deployment, name),
                         HttpRegistry.createClient(deployment, name),
@@ -97,6 +110,7 @@ final class OperatorServer {
         if (!deployment.listArchiveIds().isEmpty()) {
             node.expectArchive();
         }
+        preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
         CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
     }
@@ -117,7 +131,7 @@ final class OperatorServer {
         writerLoop.start(log.getWriterAgent());
         backgroundLoop.start(log.getBackgroundAgent());
         node.getAgents().forEach((role, agent) -> getLoop(role).start(agent));
-        WarmUp.startWarmUp();
+        WarmUp.startClassLoading();
         return telemetry;
     }
 

@@ -24,18 +24,20 @@ final class WarmUp {
 
     private WarmUp() {}
 
-    /**
-     * Returns at once, because the cluster lacks this operator's vote until it has started. Does nothing with
-     * {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency.
-     */
-    static void startWarmUp() {
-        if ("false".equals(System.getProperty("lucerna.warmup"))) {
-            return;
+    /** Compiles the engine while the snapshot loads, so that the replay starts at full speed. */
+    static void startCompilerWarmUp() {
+        startThread(Engines::warmUpCompiler);
+    }
+
+    static void startClassLoading() {
+        startThread(WarmUp::loadClasses);
+    }
+
+    /** Does nothing with {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency. */
+    private static void startThread(Runnable task) {
+        if (!"false".equals(System.getProperty("lucerna.warmup"))) {
+            Thread.ofPlatform().name("warm-up").daemon().start(task);
         }
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-            loadClasses();
-            Engines.warmUpCompiler();
-        });
     }
 
     private static void loadClasses() {

@@ -201,7 +201,10 @@ public final class FeedAgent extends FrameListener implements Agent {
     }
 
     private void sendStatus(Link link) {
-        writer.send(link, status.encode(writer.begin(statusEncoder), router.getPosition(), timeMs));
+        writer.send(
+                link,
+                status.encode(writer.begin(statusEncoder), router.getPosition(), timeMs)
+                        .historyId(spec.historyId()));
     }
 
     @Override

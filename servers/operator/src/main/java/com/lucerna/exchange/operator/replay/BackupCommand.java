@@ -37,7 +37,10 @@ public final class BackupCommand extends OfflineCommand {
         try (var history = new RecordedHistory(deployment, location, startEpoch)) {
             reportDamage(history, out);
             HistoryCopier.copyHistory(
-                    history, DataLocation.locateBackup(directory, location.generation()), loadLogSettings(deployment));
+                    history,
+                    DataLocation.locateBackup(directory, location.generation()),
+                    "backup",
+                    loadLogSettings(deployment));
             DataLocation.markBackupComplete(directory, history.getExchangeId(), location.generation());
             out.println("snapshot_epoch="
                     + history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L) + " last_index="

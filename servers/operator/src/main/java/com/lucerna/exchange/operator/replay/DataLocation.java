@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.FrozenState;
@@ -10,6 +11,8 @@ import com.lucerna.exchange.storage.DirectVolume;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,6 +35,14 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
                 : loadBackup(deployment, source);
         if (!Files.isDirectory(location.logDirectory)) {
             throw new UserInputException(source + " has no log directory " + location.logDirectory);
+        }
+        for (Path directory : List.of(location.logDirectory, location.snapshotDirectory)) {
+            Optional<DirectoryOwner> owner = DirectoryOwner.findOwner(directory);
+            if (owner.isPresent()
+                    && !(owner.get().exchangeId().equals(deployment.exchange().exchangeId())
+                            && owner.get().node().equals(location.name))) {
+                throw new UserInputException("directory=" + directory + " belongs to " + owner.get());
+            }
         }
         return location;
     }

@@ -19,12 +19,17 @@ final class HistoryCopier {
     private HistoryCopier() {}
 
     /** The log is marked intact last, so an operator on an interrupted copy does not vote. */
-    static void copyHistory(RecordedHistory history, DataLocation target, LogSettings settings) {
+    static void copyHistory(RecordedHistory history, DataLocation target, String ownerId, LogSettings settings) {
         history.findStartSnapshot().ifPresent(snapshot -> snapshot.copySnapshot(target.snapshotDirectory()));
         history.getCertificates().forEach(target.openSnapshotFiles()::writeCertificate);
         OfflineLogReader source = history.getLog();
         try (SegmentedLog log = SegmentedLog.open(
-                new DirectVolume(target.logDirectory()), settings, new Metrics(), () -> {}, () -> {}, () -> {})) {
+                new DirectVolume(target.logDirectory(), ownerId),
+                settings,
+                new Metrics(),
+                () -> {},
+                () -> {},
+                () -> {})) {
             List<Agent> agents = List.of(log.getBackgroundAgent(), log.getWriterAgent());
             LogAddress start = history.getStartAddress();
             log.reset(start.index(), start.term());

@@ -2,6 +2,8 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.settlement.HttpRegistry;
@@ -16,7 +18,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,15 +46,21 @@ public final class RestoreCommand extends OfflineCommand {
     @Option(names = "--accept-loss", description = "Replaces the operators' data.")
     private boolean isLossAccepted;
 
+    @Option(
+            names = "--history-id",
+            paramLabel = "ID",
+            description =
+                    "The id of the new history, to repeat a completed restore on one host. Default: derived from SOURCE.")
+    private @Nullable Long historyId;
+
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
         DataLocation location = DataLocation.resolveSource(deployment, source);
         ClusterConfig cluster = deployment.loadCluster(location.generation());
-        List<DataLocation> targets = (operatorIds.isEmpty()
-                        ? IntStream.range(0, cluster.operators().size()).boxed()
-                        : operatorIds.stream().distinct())
-                .map(id -> DataLocation.locateOperator(deployment, cluster.generation(), id))
-                .toList();
+        List<Integer> targetIds = operatorIds.isEmpty()
+                ? IntStream.range(0, cluster.operators().size()).boxed().toList()
+                : operatorIds.stream().distinct().toList();
+        targetIds.forEach(cluster::getOperator);
         ClusterState state = verifyHistory(deployment, location, out);
         out.println(source + " ends at position=" + state.getPosition() + " time="
                 + Instant.ofEpochMilli(state.getTimeMs()) + " epoch=" + state.getEpoch());
@@ -64,7 +74,17 @@ public final class RestoreCommand extends OfflineCommand {
         }
         cluster.operators().forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
         deployment.exchange().gateways().forEach(gateway -> checkStopped(gateway.host(), gateway.statusPort()));
-        installHistory(deployment, location, targets, out);
+        // Hosts that restore the same source derive the same id.
+        long derivedId = Math.max(ExchangeHistory.loadHistory(deployment).historyId() + 1, state.getTimeMs());
+        var history = new ExchangeHistory(
+                Deployment.FORMAT_VERSION,
+                Objects.requireNonNullElse(historyId, derivedId),
+                Instant.now().toEpochMilli());
+        installHistory(deployment, location, targetIds, history.historyId(), out);
+        // Last, so that an interrupted restore starts no operator and derives the same id when it is repeated.
+        history.saveHistory(deployment);
+        out.println("history_id=" + history.historyId() + "; copy " + ExchangeHistory.FILE_NAME
+                + " to every host that does not run this command.");
         return 0;
     }
 
@@ -89,7 +109,10 @@ public final class RestoreCommand extends OfflineCommand {
     }
 
     private static void installHistory(
-            Deployment deployment, DataLocation location, List<DataLocation> targets, PrintWriter out) {
+            Deployment deployment, DataLocation location, List<Integer> targetIds, long historyId, PrintWriter out) {
+        List<DataLocation> targets = targetIds.stream()
+                .map(id -> DataLocation.locateOperator(deployment, location.generation(), id))
+                .toList();
         String archiveName = "before-restore-" + Instant.now().toEpochMilli();
         // A gateway's saved watermark would make it stop the cluster that no longer has what it released.
         for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
@@ -108,8 +131,14 @@ public final class RestoreCommand extends OfflineCommand {
                 : location;
         out.println("The previous files of each operator and gateway are in its subdirectories " + archiveName + ".");
         try (var history = new RecordedHistory(deployment, archivedSource, null)) {
-            for (DataLocation target : targets) {
-                HistoryCopier.copyHistory(history, target, loadLogSettings(deployment));
+            for (int index = 0; index < targets.size(); index++) {
+                DataLocation target = targets.get(index);
+                DirectoryOwner owner = DirectoryOwner.describeOperator(
+                                deployment, deployment.loadCluster(target.generation()), targetIds.get(index))
+                        .withHistoryId(historyId);
+                owner.claimDirectory(target.logDirectory());
+                owner.claimDirectory(target.snapshotDirectory());
+                HistoryCopier.copyHistory(history, target, owner.formatOwnerId(), loadLogSettings(deployment));
                 out.println("restored " + target.name());
             }
         }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -28,10 +29,14 @@ public final class CatchUpPlanner {
 
     private static final long MIN_SAVE_BYTES_PER_SECOND = 20 << 20;
 
+    /** The size, in multiples of {@code catch_up_replay_bytes}, above which an epoch is divided. */
+    private static final int REPLAY_LIMITS_PER_EPOCH = 4;
+
     /** After this a peer gets the old log anyway, so that one that cannot load a snapshot still becomes a voter. */
     private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(60);
 
     private final long minLimitBytes;
+    private final EpochSplitter splitter;
     private final RaftNode raft;
     private final Replica replica;
     private final StateRestorer restorer;
@@ -39,6 +44,9 @@ public final class CatchUpPlanner {
     private final List<Peer> peers;
     private long leaderStatusNs;
     private long skippedTargetPosition;
+
+    /** Stands in for the start of the first epoch, which no entry marks. */
+    private long firstTimeMs;
 
     private static final class Peer {
         long position;
@@ -68,6 +76,7 @@ public final class CatchUpPlanner {
         this.restorer = restorer;
         this.snapshots = snapshots;
         minLimitBytes = spec.settings().catchUpReplayBytes();
+        splitter = new EpochSplitter(REPLAY_LIMITS_PER_EPOCH * minLimitBytes);
         peers = Stream.generate(Peer::new).limit(spec.getOperatorCount()).toList();
     }
 
@@ -112,6 +121,25 @@ public final class CatchUpPlanner {
         boolean isDeferred = peer.isTargetPublished && position == 0 && nowNs - peer.targetNs < MAX_DEFERRAL_NS;
         raft.deferCatchUp(peerId, isDeferred ? peer.deferredIndex : 0);
         return isEpochEndDue;
+    }
+
+    /** On the active leader, returns whether the epoch should end now so that a restart replays less. */
+    public boolean isEpochSplitDue() {
+        ClusterState state = replica.getCommittedState();
+        SnapshotStatus status = snapshots.getStatus();
+        long timeMs = state.getTimeMs();
+
+        long scheduledEndMs = replica.getOutlook().getNextEpochEndMs(timeMs);
+        firstTimeMs = firstTimeMs == 0 ? timeMs : firstTimeMs;
+        long startMs = replica.getLastEpochEndTimeMs() > 0 ? replica.getLastEpochEndTimeMs() : firstTimeMs;
+        // An announced handoff names its epoch, so an additional one would bring it forward.
+        return !state.getPhase().isPending()
+                && !status.isSaving()
+                && splitter.isSplitDue(
+                        replica.getEpochEntryBytes(),
+                        timeMs - startMs,
+                        scheduledEndMs - timeMs,
+                        status.lastSaveDurationMs());
     }
 
     /** Ends the wait for the checkpoint of a leader that has fallen silent. Call it periodically. */

@@ -127,7 +127,10 @@ public final class OrderPort extends FrameListener {
     }
 
     private void sendStatus(Link link) {
-        writer.send(link, status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLogTimeMs()));
+        writer.send(
+                link,
+                status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLogTimeMs())
+                        .historyId(spec.historyId()));
     }
 
     /** Asks every connected shard to adopt {@code term} and report what it has released. */

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.settings;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.RulesVersion;
@@ -23,7 +24,18 @@ public record OperatorSpec(
         ClusterConfig cluster,
         @Nullable ClusterConfig sourceCluster,
         int operatorId,
-        OperatorSettings settings) {
+        OperatorSettings settings,
+        long historyId) {
+    /** Describes an operator of an exchange that was never restored. */
+    public OperatorSpec(
+            ExchangeConfig exchange,
+            ClusterConfig cluster,
+            @Nullable ClusterConfig sourceCluster,
+            int operatorId,
+            OperatorSettings settings) {
+        this(exchange, cluster, sourceCluster, operatorId, settings, ExchangeHistory.ORIGINAL.historyId());
+    }
+
     public OperatorSpec {
         cluster.getOperator(operatorId);
         if (!RulesVersion.isSupported(cluster.rulesVersion())) {

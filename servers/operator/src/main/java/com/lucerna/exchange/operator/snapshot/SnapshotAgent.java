@@ -16,6 +16,7 @@ import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPublisher;
+import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotRestorer;
 import com.lucerna.exchange.operator.snapshot.save.SnapshotSaver;
 import com.lucerna.exchange.operator.snapshot.save.SnapshotServer;
@@ -112,6 +113,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         if (source != null) {
             source.members().forEach(member -> addPeer(source, member));
         }
+    }
+
+    /** Takes ownership of {@code preload}. Call it before the agent runs. */
+    public void setPreload(SnapshotPreload preload) {
+        restorer.setPreload(preload);
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.lucerna.exchange.operator.snapshot.SnapshotCluster.Node;
 import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.storage.MemoryVolume;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
@@ -286,6 +287,53 @@ class SnapshotRestoreTest {
         standby.restartAgent();
         assertRestores(standby, new RestoreRequest(200, 0), 2, 1000);
         assertRestores(standby, new RestoreRequest(0, 4), 4, 1000);
+    }
+
+    @Test
+    void loadsTheNewestSnapshotWhenNoPeerSavesTheAwaitedOne() {
+        var restore = restoreAwaitingEpoch(2);
+        cluster.runFor(2000);
+        assertThat(restore).isDone();
+        assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
+    }
+
+    @Test
+    void takesAPreloadedStateWithoutLoadingAgain() {
+        cluster.completeEpoch(1);
+        SyntheticState.Restorer preloaded = restartWithPreload();
+        var restore = node.agent.restoreSnapshot(ANY_SNAPSHOT);
+        cluster.runFor(100);
+        assertThat(restore.getNow(Optional.empty()).orElseThrow().address()).isEqualTo(new LogAddress(1, 100, 1));
+        assertThat(preloaded.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
+        assertThat(node.restorer).isNull();
+    }
+
+    @Test
+    void prefersALaterSnapshotOfAPeerToAPreloadedState() {
+        cluster.completeEpoch(1);
+        node.isPaused = true;
+        nodes.subList(1, 3).forEach(peer -> peer.saveState(2, 2));
+        cluster.runFor(1000);
+        node.isPaused = false;
+        restartWithPreload();
+        assertRestores(node, ANY_SNAPSHOT, 2, 500);
+    }
+
+    @Test
+    void repairsTheSnapshotThatAPreloadFoundDamaged() {
+        cluster.completeEpoch(1);
+        damageChunk(node, 1, 40);
+        assertThat(restartWithPreload().chunkHashes).hasSize(39);
+        assertRestores(node, ANY_SNAPSHOT, 1, 500);
+        assertThat(node.getStatus().damagedFiles()).containsExactly("epoch-0000000001.chunks");
+    }
+
+    private SyntheticState.Restorer restartWithPreload() {
+        node.restartAgent();
+        var restorer = new SyntheticState.Restorer();
+        node.agent.setPreload(SnapshotPreload.startPreload(node.volume, _ -> restorer, Runnable::run)
+                .orElseThrow());
+        return restorer;
     }
 
     private void assertRestores(Node target, RestoreRequest request, long expectedEpoch, long durationMs) {

@@ -46,9 +46,9 @@ final class Authenticator {
         return lastCredentials.key();
     }
 
-    /** Listen keys derive from the API key, so they work at every gateway and outlast a restart. */
-    ApiKey authenticateListener(String listenKey) {
-        return findKey(listenKey, ApiKey::computeListenKey)
+    /** Listen keys derive from the API key, so they work at every gateway and outlast a restart, but not a restore. */
+    ApiKey authenticateListener(String listenKey, long historyId) {
+        return findKey(listenKey, key -> key.computeListenKey(historyId))
                 .orElseThrow(() -> new ApiException(ApiException.BAD_LISTEN_KEY, "This listenKey does not exist."));
     }
 

@@ -31,6 +31,7 @@ public final class Caller {
     /** What all connections of a gateway share. */
     public record Policy(
             List<byte[]> masterSecrets,
+            long historyId,
             EpochClock clock,
             SourceQuota<Channel> connections,
             AnonymousCallLimiter anonymousCalls,
@@ -44,6 +45,10 @@ public final class Caller {
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
     }
 
+    public long getHistoryId() {
+        return policy.historyId();
+    }
+
     public Object getSource() {
         return source;
     }
@@ -53,7 +58,7 @@ public final class Caller {
     }
 
     public ApiKey authenticateListener(String listenKey) {
-        return attachKey(authenticator.authenticateListener(listenKey));
+        return attachKey(authenticator.authenticateListener(listenKey, getHistoryId()));
     }
 
     private ApiKey attachKey(ApiKey key) {

@@ -152,10 +152,11 @@ public final class WebApi {
                         account -> endpoint.apply(account, call.parameters())));
     }
 
-    private void addUnsigned(String route, BiFunction<WebAccount, ApiKey, CompletableFuture<JsonNode>> endpoint) {
+    private void addUnsigned(String route, BiFunction<WebAccount, String, CompletableFuture<JsonNode>> endpoint) {
         routes.put(route, (call, caller) -> {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
-            return callPrivate(key, "", account -> endpoint.apply(account, key));
+            return callPrivate(
+                    key, "", account -> endpoint.apply(account, key.computeListenKey(caller.getHistoryId())));
         });
     }
 
@@ -165,8 +166,8 @@ public final class WebApi {
                 sessions -> sessions.startCall(key, symbol, endpoint).thenApply(Json::toBytes));
     }
 
-    private static CompletableFuture<JsonNode> getListenKey(WebAccount account, ApiKey key) {
-        return account.waitForStream().thenApply(_ -> Json.createObject().put("listenKey", key.computeListenKey()));
+    private static CompletableFuture<JsonNode> getListenKey(WebAccount account, String listenKey) {
+        return account.waitForStream().thenApply(_ -> Json.createObject().put("listenKey", listenKey));
     }
 
     /** Returns the JSON of the reply. Call it on the connection's thread. */

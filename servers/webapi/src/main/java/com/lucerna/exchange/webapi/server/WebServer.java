@@ -69,6 +69,7 @@ public final class WebServer implements AutoCloseable {
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
                         new HttpServerCodec(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
                         new HttpServerKeepAliveHandler(),
+                        new HistoryHeaderWriter(caller.getHistoryId()),
                         new HttpObjectAggregator(MAX_REQUEST_BYTES),
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),

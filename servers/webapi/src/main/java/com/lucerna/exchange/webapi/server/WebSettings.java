@@ -40,9 +40,10 @@ public record WebSettings(
         ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
     }
 
-    public Caller.Policy createPolicy(List<byte[]> masterSecrets, EpochClock clock) {
+    public Caller.Policy createPolicy(List<byte[]> masterSecrets, long historyId, EpochClock clock) {
         return new Caller.Policy(
                 masterSecrets,
+                historyId,
                 clock,
                 new SourceQuota<>(maxConnections),
                 new AnonymousCallLimiter(anonymousCallsPerSecond, clock),

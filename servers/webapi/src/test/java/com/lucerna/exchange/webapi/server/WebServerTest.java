@@ -97,7 +97,7 @@ class WebServerTest {
                                 new ByteArrayInputStream(identity.certificate().getBytes(US_ASCII)),
                                 new ByteArrayInputStream(identity.privateKey().getBytes(US_ASCII)))
                         .build(),
-                settings.createPolicy(List.of(MASTER_SECRET), clock),
+                settings.createPolicy(List.of(MASTER_SECRET), /* historyId= */ 0, clock),
                 new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), clock));
         resources.add(server);
     }

@@ -60,7 +60,7 @@ class CatchUpTargetTest {
             restart.run();
             simulation.runForMs(5_000);
             assertThat(followers.getLast().createReport().execution().isLoaded())
-                    .isFalse();
+                    .isTrue();
             simulation.runForMs(15_000);
 
             assertThat(leader.createReport().snapshots().certifiedEpoch()).isGreaterThan(certifiedEpoch);

@@ -115,9 +115,13 @@ final class WebClient implements AutoCloseable {
     }
 
     Stream openStream() {
+        return openStream("/ws");
+    }
+
+    Stream openStream(String path) {
         var stream = new Stream();
         stream.socket = client.newWebSocketBuilder()
-                .buildAsync(URI.create("wss://" + baseUri.getAuthority() + "/ws"), stream)
+                .buildAsync(URI.create("wss://" + baseUri.getAuthority() + path), stream)
                 .join();
         return stream;
     }

@@ -39,6 +39,12 @@ public final class SnapshotRestorer {
     private static final long IO_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     /** Longer than a link's timeout, after which its requests move to other peers. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
+    /** An awaited snapshot that no peer saves for this long will not come soon, so the newest that exists is loaded. */
+    private static final long DRAFT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** Longer, for one that a peer has saved: its draft is loaded by then, and the alternative is a download and a replay. */
+    private static final long SIGNATURE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+
     /** The longest wait, after a start, for the first summaries of this cluster's peers. */
     private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -58,7 +64,12 @@ public final class SnapshotRestorer {
     private @Nullable SnapshotManifest receivedManifest;
     private @Nullable SnapshotLoader loader;
     private @Nullable DraftLoader draftLoader;
+    private @Nullable SnapshotPreload preload;
     private volatile long awaitedPosition;
+
+    /** The last time at which no snapshot was awaited, or a peer was saving one. */
+    private long lastSaveEvidenceNs;
+
     private long deadlineNs;
     private int manifestRequestCount;
 
@@ -79,6 +90,10 @@ public final class SnapshotRestorer {
         io = new BlockIo(settings.ioBlockKib());
         this.peers = peers;
         this.publisher = publisher;
+    }
+
+    public void setPreload(SnapshotPreload startedPreload) {
+        preload = startedPreload;
     }
 
     public boolean isRestoring() {
@@ -103,6 +118,7 @@ public final class SnapshotRestorer {
         cancelRequest();
         long nowNs = clock.nanoTime();
         restore = new Restore(request, result, nowNs);
+        lastSaveEvidenceNs = nowNs;
         if (loader == null || !isAcceptable(loader.getHeader(), request)) {
             closeLoader();
             deadlineNs = nowNs;
@@ -110,6 +126,7 @@ public final class SnapshotRestorer {
     }
 
     public void abandonRestore() {
+        discardPreload();
         closeLoader();
         closeDraft();
         cancelRequest();
@@ -129,7 +146,7 @@ public final class SnapshotRestorer {
             return 0;
         }
         try {
-            long minPosition = awaitedPosition;
+            long minPosition = updateAwaitedPosition();
             if (loader != null && isSuperseded(loader, current.request(), minPosition)) {
                 closeLoader();
                 deadlineNs = clock.nanoTime();
@@ -170,6 +187,29 @@ public final class SnapshotRestorer {
         }
     }
 
+    /** Returns the awaited position, or 0 if the wait has timed out. */
+    private long updateAwaitedPosition() {
+        long minPosition = awaitedPosition;
+        long nowNs = clock.nanoTime();
+        if (!isAwaitingCertificate(minPosition)
+                || peers.stream()
+                        .anyMatch(peer -> peer.isInOwnCluster()
+                                && !peer.getSummary().drafts().isEmpty())) {
+            lastSaveEvidenceNs = nowNs;
+        }
+        long waitedNs = nowNs - lastSaveEvidenceNs;
+        return waitedNs < DRAFT_TIMEOUT_NS || (waitedNs < SIGNATURE_TIMEOUT_NS && isSavedByPeer(minPosition))
+                ? minPosition
+                : 0;
+    }
+
+    private boolean isSavedByPeer(long minPosition) {
+        return peers.stream()
+                .filter(SnapshotPeer::isInOwnCluster)
+                .flatMap(peer -> peer.getSummary().snapshots().stream())
+                .anyMatch(header -> header.checkpoint().inputPosition() >= minPosition);
+    }
+
     private boolean isAwaitingCertificate(long minPosition) {
         return minPosition
                 > store.findLatestCertified().map(Checkpoint::inputPosition).orElse(0L);
@@ -206,6 +246,7 @@ public final class SnapshotRestorer {
     }
 
     private LoadTarget createTarget(String fileName, int rulesVersion) {
+        discardPreload();
         return new LoadTarget(
                 io,
                 store.openChunkFile(fileName),
@@ -233,7 +274,7 @@ public final class SnapshotRestorer {
         if (offer.isPresent()) {
             requestManifest(offer.get());
         } else if (local.isPresent()) {
-            startLoader(local.get(), false);
+            loadLocalSnapshot(current, local.get());
         } else if (lineage.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0) {
             finishRestore(current, Optional.empty());
         } else {
@@ -241,6 +282,30 @@ public final class SnapshotRestorer {
             return 0;
         }
         return 1;
+    }
+
+    private void loadLocalSnapshot(Restore current, SnapshotManifest manifest) {
+        if (preload == null || !preload.canSupply(manifest)) {
+            startLoader(manifest, false);
+            return;
+        }
+        Optional<RestoredEpoch> restored = preload.pollState();
+        if (restored.isPresent()) {
+            preload = null;
+            LOGGER.info(
+                    "snapshot loaded: epoch={} bytes={} chunks={} fetchedChunks=0",
+                    manifest.getEpoch(),
+                    manifest.getFileBytes(),
+                    manifest.chunks().size());
+            finishRestore(current, restored);
+        }
+    }
+
+    private void discardPreload() {
+        if (preload != null) {
+            preload.discardState();
+            preload = null;
+        }
     }
 
     /** A majority holds each certified snapshot, so the summaries of a majority suffice. */

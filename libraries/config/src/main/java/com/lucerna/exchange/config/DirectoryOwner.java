@@ -1,0 +1,77 @@
+package com.lucerna.exchange.config;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The server that a data directory belongs to: the contents of its {@code owner.toml}.
+ *
+ * @param node the server's name, which for an operator includes its generation and id
+ * @param publicKey an operator's signing key, which distinguishes two clusters of one generation; otherwise empty
+ */
+public record DirectoryOwner(int formatVersion, String exchangeId, long historyId, String node, String publicKey) {
+    public static final String FILE_NAME = "owner.toml";
+
+    public DirectoryOwner {
+        ConfigChecks.checkFormatVersion(formatVersion);
+    }
+
+    public static DirectoryOwner describeOperator(Deployment deployment, ClusterConfig cluster, int operatorId) {
+        return describeNode(
+                deployment,
+                Deployment.getOperatorName(cluster.generation(), operatorId),
+                cluster.getOperator(operatorId).publicKey());
+    }
+
+    /** Describes a server that is no operator. */
+    public static DirectoryOwner describeServer(Deployment deployment, String nodeName) {
+        return describeNode(deployment, nodeName, "");
+    }
+
+    private static DirectoryOwner describeNode(Deployment deployment, String nodeName, String publicKey) {
+        return new DirectoryOwner(
+                Deployment.FORMAT_VERSION,
+                deployment.exchange().exchangeId(),
+                ExchangeHistory.loadHistory(deployment).historyId(),
+                nodeName,
+                publicKey);
+    }
+
+    public static Optional<DirectoryOwner> findOwner(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        return Files.exists(file) ? Optional.of(TomlFiles.read(file, DirectoryOwner.class)) : Optional.empty();
+    }
+
+    public DirectoryOwner withHistoryId(long newHistoryId) {
+        return new DirectoryOwner(formatVersion, exchangeId, newHistoryId, node, publicKey);
+    }
+
+    /** Returns the text that log segments are tagged with. It is part of their format. */
+    public String formatOwnerId() {
+        return exchangeId + "/" + historyId + "/" + node + "/" + publicKey;
+    }
+
+    /** Throws if {@code directory} has another owner. It changes nothing. */
+    public void checkDirectory(Path directory) {
+        DirectoryOwner actual = findOwner(directory).orElse(this);
+        if (!actual.equals(this)) {
+            throw new UserInputException("directory=" + directory + " belongs to " + actual + ", but this server has "
+                    + this + "; attach the right disk, or give the server an empty directory");
+        }
+    }
+
+    /** As {@link #checkDirectory}, and records this owner in a directory that has none. */
+    public void claimDirectory(Path directory) {
+        checkDirectory(directory);
+        if (!Files.exists(directory.resolve(FILE_NAME))) {
+            TomlFiles.write(directory.resolve(FILE_NAME), this);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "exchange_id=" + exchangeId + " history_id=" + historyId + " node=" + node
+                + (publicKey.isEmpty() ? "" : " public_key=" + publicKey);
+    }
+}

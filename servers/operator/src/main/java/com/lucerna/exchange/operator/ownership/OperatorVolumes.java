@@ -1,0 +1,47 @@
+package com.lucerna.exchange.operator.ownership;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.storage.OwnerTag;
+import com.lucerna.exchange.storage.Volume;
+import java.nio.file.Path;
+
+/** The volumes of an operator, once they are known to be its own. */
+public record OperatorVolumes(Volume logVolume, Volume snapshotVolume) {
+    /** Throws a {@link UserInputException} that names what belongs to another server, and then has changed no file. */
+    public static OperatorVolumes claimVolumes(Deployment deployment, int generation, int operatorId) {
+        return claimVolumes(deployment, generation, operatorId, /* isLogConfirmed= */ false);
+    }
+
+    /** With {@code isLogConfirmed} it accepts a log whose origin is unknown, but still none that is foreign. */
+    static OperatorVolumes claimVolumes(Deployment deployment, int generation, int operatorId, boolean isLogConfirmed) {
+        ClusterConfig cluster = deployment.loadCluster(generation);
+        DirectoryOwner owner = DirectoryOwner.describeOperator(deployment, cluster, operatorId);
+        Path logDirectory = deployment.getDataDirectory(owner.node());
+        Path snapshotDirectory = deployment.getSnapshotDirectory(owner.node());
+        owner.checkDirectory(logDirectory);
+        owner.checkDirectory(snapshotDirectory);
+        var volumes = new OperatorVolumes(
+                new DirectVolume(logDirectory, owner.formatOwnerId()), new DirectVolume(snapshotDirectory));
+        if (!OwnerTag.isOwnLog(volumes.logVolume)) {
+            LogOrigin.Verdict verdict = new LogOrigin(deployment, cluster, volumes).classifyLog();
+            if (verdict == LogOrigin.Verdict.FOREIGN) {
+                throw new UserInputException("the log in directory=" + logDirectory
+                        + " belongs to another exchange, history or cluster than " + owner
+                        + "; attach the right disk, or give the operator an empty directory");
+            }
+            if (verdict == LogOrigin.Verdict.UNKNOWN && !isLogConfirmed) {
+                throw new UserInputException("no snapshot or signature shows that the log in directory=" + logDirectory
+                        + " belongs to " + owner
+                        + "; if a majority of the operators have their disks, give this one an empty directory; otherwise make sure that the disk is the right one and run 'lucerna adopt-log --generation "
+                        + generation + " --id " + operatorId + "'");
+            }
+        }
+        owner.claimDirectory(logDirectory);
+        owner.claimDirectory(snapshotDirectory);
+        return volumes;
+    }
+}

@@ -1,0 +1,81 @@
+package com.lucerna.exchange.operator.snapshot.restore;
+
+import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.ChunkReader;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
+import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
+import com.lucerna.exchange.storage.Volume;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+
+/**
+ * Loads the newest local snapshot that has a certificate file, on threads of its own, while the operator validates its log
+ * and opens its links. It only saves time: the {@link SnapshotRestorer} takes the state if it selects that very snapshot.
+ */
+public final class SnapshotPreload {
+    private final SnapshotManifest manifest;
+    private final CompletableFuture<RestoredEpoch> result = new CompletableFuture<>();
+
+    private SnapshotPreload(SnapshotManifest manifest) {
+        this.manifest = manifest;
+    }
+
+    /** Returns nothing if {@code volume} has no such snapshot. It changes no file. */
+    public static Optional<SnapshotPreload> startPreload(
+            Volume volume, IntFunction<EngineRestorer> restorerFactory, Executor executor) {
+        var files = new SnapshotFiles(volume, new BlockIo(SnapshotSettings.DEFAULTS.ioBlockKib()));
+        Optional<SnapshotPreload> preload = files.listEpochs(SnapshotFiles.MANIFEST).descendingSet().stream()
+                .filter(files.listEpochs(SnapshotFiles.CERTIFICATE)::contains)
+                .flatMap(epoch -> files.readManifest(SnapshotFiles.getBaseName(epoch)).stream())
+                .findFirst()
+                .map(SnapshotPreload::new);
+        preload.ifPresent(started -> executor.execute(() -> started.loadState(volume, restorerFactory)));
+        return preload;
+    }
+
+    private void loadState(Volume volume, IntFunction<EngineRestorer> restorerFactory) {
+        try (var decoder =
+                new StateDecoder(restorerFactory.apply(manifest.getCheckpoint().rulesVersion()))) {
+            ChunkReader.readChunks(
+                    volume,
+                    SnapshotFiles.getBaseName(manifest.getEpoch()) + SnapshotFiles.CHUNKS,
+                    manifest.chunks(),
+                    (chunk, content) -> {
+                        if (result.isCancelled()) {
+                            throw new CancellationException();
+                        }
+                        decoder.addChunk(content, chunk.length());
+                    });
+            RestoredEpoch restored = decoder.finishRestore(manifest.header().address());
+            if (!result.complete(restored)) {
+                restored.engine().close();
+            }
+        } catch (RuntimeException | Error e) {
+            // The restorer's own load meets the same problem, and reports or repairs it.
+            result.completeExceptionally(e);
+        }
+    }
+
+    /** Returns whether this preload has, or may still have, the state of {@code selected}. */
+    boolean canSupply(SnapshotManifest selected) {
+        return manifest.equals(selected) && !result.isCompletedExceptionally();
+    }
+
+    /** Returns the state once it is loaded. The caller then owns it, and must not call {@link #discardState()}. */
+    Optional<RestoredEpoch> pollState() {
+        return result.state() == Future.State.SUCCESS ? Optional.of(result.resultNow()) : Optional.empty();
+    }
+
+    void discardState() {
+        result.cancel(false);
+        pollState().ifPresent(restored -> restored.engine().close());
+    }
+}
