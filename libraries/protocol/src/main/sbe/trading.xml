@@ -48,6 +48,8 @@
       <validValue name="POST_ONLY">1</validValue>
       <validValue name="CANCEL_ONLY">2</validValue>
       <validValue name="HALTED">3</validValue>
+      <validValue name="SETTLING" sinceVersion="2">4</validValue>
+      <validValue name="DELISTED" sinceVersion="2">5</validValue>
     </enum>
     <!-- NOT_EXECUTED answers a resent sequence number that the session skipped: it never took effect and never will.
          RESULT_DISCARDED answers one whose result the client had confirmed. -->
@@ -102,6 +104,7 @@
       <validValue name="LIQUIDATION">13</validValue>
       <validValue name="TRIGGER_REJECTED">14</validValue>
       <validValue name="MATCH_LIMIT">15</validValue>
+      <validValue name="DELISTING" sinceVersion="2">16</validValue>
     </enum>
     <enum name="FillKind" encodingType="uint8">
       <validValue name="MAKER">0</validValue>
@@ -114,6 +117,7 @@
       <validValue name="WITHDRAWAL">1</validValue>
       <validValue name="FUNDING">2</validValue>
       <validValue name="INSURANCE">4</validValue>
+      <validValue name="HAIRCUT" sinceVersion="2">5</validValue>
     </enum>
     <enum name="BookAction" encodingType="uint8">
       <validValue name="ADD">0</validValue>
@@ -259,10 +263,16 @@
   <sbe:message name="SetDisconnectGrace" id="28">
     <field name="graceMs" id="1" type="int64"/>
   </sbe:message>
+  <!-- Closes every position of the market at priceTicks, cancels its orders and delists it. -->
+  <sbe:message name="SettleMarket" id="35" sinceVersion="2">
+    <field name="marketId" id="1" type="uint16"/>
+    <field name="priceTicks" id="2" type="int64"/>
+  </sbe:message>
 
   <!-- ===== Result (40), on the GATEWAY route ===== -->
   <!-- position is the input position of the batch that first executed the request. For an order, value is its filled
-       notional. A resend gets the same Result under the present connectionId. -->
+       notional. A resend gets the same Result under the present connectionId, but with a workCount of 0.
+       workCount is the number of match steps that the command took. -->
   <sbe:message name="Result" id="40">
     <field name="sessionId" id="1" type="int32"/>
     <field name="connectionId" id="2" type="int32"/>
@@ -275,6 +285,7 @@
     <field name="remainingLots" id="9" type="int64"/>
     <field name="value" id="10" type="int64"/>
     <field name="timeMs" id="11" type="OptionalInt64" sinceVersion="2"/>
+    <field name="workCount" id="12" type="OptionalInt32" sinceVersion="2"/>
   </sbe:message>
 
   <!-- ===== Market stream (50-59), on the MARKET route. sequence starts at 1 and has no gaps ===== -->

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client;
 
 import static com.lucerna.exchange.client.WireFields.checkMarketId;
 
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -15,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
+import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
 import java.util.Set;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -95,6 +97,13 @@ public final class AdminCommands {
         return append(list.begin(new SettleFundingEncoder())
                 .marketId(checkMarketId(marketId))
                 .ratePpb(ratePpb));
+    }
+
+    /** Closes every position of the market at {@code priceTicks}, cancels its orders, and then delists it. */
+    public AdminCommands settleMarket(int marketId, long priceTicks) {
+        return append(list.begin(new SettleMarketEncoder())
+                .marketId(checkMarketId(marketId))
+                .priceTicks(priceTicks));
     }
 
     public AdminCommands setWithdrawalsPaused(boolean isPaused) {

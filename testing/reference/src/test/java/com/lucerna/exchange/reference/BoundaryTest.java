@@ -50,6 +50,8 @@ final class BoundaryTest extends ScenarioSupport {
 
     @Test
     void zeroEquityIsNotBankruptAndRanksLast() {
+        // Only these rules move the mark of a halted market.
+        executor.setRulesVersion(2);
         createTrader(A, 1000);
         createTrader(C, 2000);
         createAmpleTraders(B, D);
@@ -135,7 +137,8 @@ final class BoundaryTest extends ScenarioSupport {
     @Test
     void depositEndsALiquidationThatAHaltInterrupted() {
         createTrader(A, 1000);
-        createAmpleTraders(B, 5000);
+        createAmpleTraders(B);
+        driver.createIdleAccounts(10, 5000);
         executeTrade(A, B, 100, 100);
         driver.drainPendingWork();
         reportPrice(1, 94);
@@ -143,13 +146,14 @@ final class BoundaryTest extends ScenarioSupport {
         driver.drainPendingWork();
         assertThat(driver.sendCommand(A, Commands.encodeWithdraw(1)).code()).isEqualTo(ResultCode.IN_LIQUIDATION);
 
-        driver.depositCash(A, convertToCash(1000));
+        driver.depositCash(A, convertToCash(10_000));
         assertThat(driver.sendCommand(A, Commands.encodeWithdraw(1)).code()).isEqualTo(ResultCode.OK);
     }
 
     @Test
     void deleveragingSpansSeveralSlices() {
         int distantAccountId = 5000;
+        driver.createIdleAccounts(10, 4990);
         createTrader(distantAccountId, 1000);
         createAmpleTraders(B);
         executeTrade(distantAccountId, B, 100, 100);
@@ -158,7 +162,8 @@ final class BoundaryTest extends ScenarioSupport {
         reportPrice(1, 85);
 
         assertThat(driver.drainPendingWork()).isGreaterThanOrEqualTo(3);
-        assertThat(takeTrades()).containsExactly("100@90");
+        assertThat(takeTrades()).containsExactly("100@85");
+        assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1000));
     }
 
     @Test
@@ -172,6 +177,7 @@ final class BoundaryTest extends ScenarioSupport {
     @Test
     void fundingSettlesInALaterSliceThanItsRate() {
         int distantAccountId = 5000;
+        driver.createIdleAccounts(10, 4990);
         createAmpleTraders(A, distantAccountId);
         executeTrade(A, distantAccountId, 3, 100);
         driver.drainPendingWork();

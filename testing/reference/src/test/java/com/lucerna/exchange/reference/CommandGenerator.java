@@ -188,6 +188,13 @@ final class CommandGenerator {
         }
     }
 
+    EncodedMessage drawSettlement() {
+        SimulatedMarket market = draws.pickElement(markets);
+        return Commands.encodeSettleMarket(
+                draws.distortInt(market.id) & 0xFFFF,
+                draws.distortValue(Math.round(market.priceTicks * draws.pickOne(0.5, 1.0, 1.0, 1.3))));
+    }
+
     EncodedMessage drawPriceReport() {
         Map<Integer, Long> prices = new LinkedHashMap<>();
         for (SimulatedMarket market : markets) {

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,8 +78,8 @@ final class LimitsTest extends ScenarioSupport {
 
     @Test
     void triggersAndExpiriesAdvanceInSlices() {
-        createAmpleTraders(A);
-        sendCommands(A, 1200, index -> {
+        createAmpleTraders(A, B);
+        IntFunction<EncodedMessage> encodeStop = index -> {
             OrderRequest order = createOrder(Side.BUY, 1, 80 + index % 5);
             order.timeInForce = TimeInForce.GTD;
             order.expireTimeMs = driver.getTimeMs() + 1000 + index % 7;
@@ -86,7 +87,9 @@ final class LimitsTest extends ScenarioSupport {
             order.triggerPriceTicks = convertToTicks(96 + index % 3);
             order.clientOrderId = "c" + index;
             return order.encodeCommand();
-        });
+        };
+        sendCommands(A, 600, encodeStop);
+        sendCommands(B, 600, encodeStop);
         reportPrice(1, 95);
         assertThat(driver.queryMarket(1).restingOrderCount()).isEqualTo(512 / 16);
         assertThat(driver.drainPendingWork()).isEqualTo(37);
@@ -97,7 +100,7 @@ final class LimitsTest extends ScenarioSupport {
 
         IntStream.range(0, 10).forEach(_ -> driver.advanceTime(1_000));
         long knownCount = IntStream.range(0, 1200)
-                .filter(index -> executor.answerQuery(A, Queries.encodeOrder(0, "c" + index))
+                .filter(index -> executor.answerQuery(index < 600 ? A : B, Queries.encodeOrder(0, "c" + index % 600))
                                 .decodeAs(OrdersReplyDecoder.class)
                                 .orders()
                                 .count()
@@ -235,7 +238,7 @@ final class LimitsTest extends ScenarioSupport {
 
         reportPrice(1, 120);
         driver.drainPendingWork();
-        assertThat(takeTrades().stream().filter("10@110"::equals)).hasSize(300);
+        assertThat(takeTrades().stream().filter("10@120"::equals)).hasSize(300);
         assertThat(getCash(B)).isZero();
         assertThat(driver.queryMarket(1).openInterestLots()).isZero();
     }
@@ -246,6 +249,7 @@ final class LimitsTest extends ScenarioSupport {
         long maxPriceTicks = Integer.MAX_VALUE;
         driver.createTrader(A, 1L << 57);
         driver.createTrader(B, 1L << 57);
+        driver.createIdleAccounts(10, 2500);
         Map<Integer, Long> prices = new TreeMap<>();
         driver.administerExchange(IntStream.rangeClosed(2, 256)
                 .mapToObj(marketId -> {
@@ -269,9 +273,8 @@ final class LimitsTest extends ScenarioSupport {
         driver.administerExchange(Collections.nCopies(6, Commands.encodeSettleFunding(0, 50_000_000))
                 .toArray(EncodedMessage[]::new));
         driver.sendCommand(ORACLE, Commands.encodePriceReport(prices));
-        driver.drainPendingWork();
-        assertThat(driver.queryAccount(A).equity()).isLessThan(-(1L << 61));
         driver.administerExchange(Commands.encodeMarketMode(0, MarketMode.OPEN));
+        assertThat(driver.queryAccount(A).equity()).isLessThan(-(1L << 61));
         driver.drainPendingWork();
         assertThat(driver.queryAccount(A).positions().count()).isZero();
     }

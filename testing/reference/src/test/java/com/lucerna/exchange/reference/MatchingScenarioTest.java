@@ -173,7 +173,10 @@ final class MatchingScenarioTest extends ScenarioSupport {
         driver.takeOutputs();
         driver.executeInputs(driver.encodeRequests(A, first.sequence(), List.of(order.encodeCommand())));
         ResultDecoder resent = takeMessages(ResultDecoder.class).getFirst();
-        assertThat(resent.toString()).isEqualTo(first.toString().replace("connectionId=1", "connectionId=2"));
+        assertThat(resent.toString())
+                .isEqualTo(first.toString()
+                        .replace("connectionId=1", "connectionId=2")
+                        .replace("workCount=1", "workCount=0"));
 
         ResultDecoder duplicate = driver.sendCommand(A, order.encodeCommand());
         assertThat(duplicate.code()).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);

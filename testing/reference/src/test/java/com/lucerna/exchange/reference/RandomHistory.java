@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One seeded history: it draws batches and queries for an executor, guided by that executor's outputs. */
@@ -69,6 +71,7 @@ final class RandomHistory {
     private final List<EncodedMessage> sentInputs = new ArrayList<>();
     private final Map<Integer, List<EncodedMessage>> orderEvents = new HashMap<>();
     private final double bulkProbability;
+    private final double versionChangeProbability;
     private final boolean isCalm;
     private long position;
     private long timeMs = ExchangeDriver.START_TIME_MS;
@@ -83,6 +86,7 @@ final class RandomHistory {
         this.generator = new CommandGenerator(draws, isCalm);
         this.executor = executor;
         this.coverage = coverage;
+        this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
         this.bulkProbability = draws.pickOne(0.0, 0.0, 0.0, 0.015);
     }
 
@@ -100,6 +104,9 @@ final class RandomHistory {
             }
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
             runRandomQuery();
+            if (draws.drawChance(versionChangeProbability)) {
+                executor.setRulesVersion(draws.pickOne(RulesVersion.PREVIOUS, RulesVersion.CURRENT));
+            }
         }
         for (int count = 0; executor.hasPendingWork(); count++) {
             assertThat(count).as("empty batches until no work is pending").isLessThan(10_000);
@@ -117,7 +124,10 @@ final class RandomHistory {
         List<EncodedMessage> commands = new ArrayList<>();
         List<EncodedMessage> inputs = new ArrayList<>();
         int accountId = Limits.FEE_ACCOUNT_ID;
-        int maxIdGap = draws.pickOne(1, 1, 3, 2000);
+        int maxIdGap = draws.pickOne(1, 1, 3, 200, 2000);
+        // Idle accounts between the traders make each phase of a risk scan span batches.
+        IntStream.range(2, maxIdGap > 3 ? draws.pickOne(600, 2400) : 0)
+                .forEach(id -> commands.add(Commands.encodeSetAccount(id, 0, 0)));
         for (int count = draws.pickOne(3, 8, 8, 24, 24); count > 0; count--) {
             accountId += draws.drawInt(1, maxIdGap);
             var client = new Client(clients.size() + 1, accountId, draws.pickOne(0, 0, 65_535));
@@ -361,15 +371,17 @@ final class RandomHistory {
                         draws.pickOne(MarketMode.POST_ONLY, MarketMode.CANCEL_ONLY, MarketMode.HALTED));
             case 5, 6, 7, 8 -> Commands.encodeMarketMode(generator.drawMarketId(0.8), MarketMode.OPEN);
             case 9, 10 ->
-                Commands.encodeSettleFunding(
-                        generator.drawMarketId(0.5),
-                        draws.distortValue(draws.pickOne(
-                                12_500L,
-                                -777L,
-                                50_000_000L,
-                                50_000_000L,
-                                -50_000_001L,
-                                draws.drawLong(-9_999_999, 9_999_999))));
+                draws.drawChance(0.15)
+                        ? generator.drawSettlement()
+                        : Commands.encodeSettleFunding(
+                                generator.drawMarketId(0.5),
+                                draws.distortValue(draws.pickOne(
+                                        12_500L,
+                                        -777L,
+                                        50_000_000L,
+                                        50_000_000L,
+                                        -50_000_001L,
+                                        draws.drawLong(-9_999_999, 9_999_999))));
             case 11 ->
                 EncodedMessage.encodeMessage(
                         new SetWithdrawalsPausedEncoder(),

@@ -97,7 +97,7 @@ final class RiskScenarioTest extends ScenarioSupport {
         assertThat(driver.queryMarket(1).fundingRatePpb()).isEqualTo(12_500);
         assertThat(takeMessages(BalanceEventDecoder.class))
                 .extracting(BalanceEventDecoder::amount)
-                .containsExactly(-3751L, 1250L, 1250L, 1250L);
+                .containsExactly(-3751L, 1250L, 1250L, 1L, 1250L);
         assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isEqualTo(1);
     }
 
@@ -175,8 +175,7 @@ final class RiskScenarioTest extends ScenarioSupport {
         executeTrade(A, B, 100, 100);
         placeOrder(B, Side.BUY, 100, 89);
         driver.takeOutputs();
-        reportPrice(1, 91);
-
+        reportPrice(1, 89.5);
         assertThat(takeTrades()).containsExactly("100@89");
         assertThat(getCash(A)).isZero();
         assertThat(getCash(B)).isEqualTo(convertToCash(51_100));
@@ -203,7 +202,8 @@ final class RiskScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void deleveragingTakesTheHighestScoresAtTheBankruptcyPrice() {
+    void deleveragingIsAtTheBankruptcyPriceUnderRulesVersion2() {
+        executor.setRulesVersion(2);
         reportPrice(1, 10);
         createTrader(A, 1000);
         createTrader(B, 600);

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.PriceEventDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -45,6 +46,7 @@ final class StreamAuditor implements BatchExecutor {
     private final Map<List<Integer>, Long> sequences = new HashMap<>();
     private final Map<Integer, Map<Long, ListedOrder>> books = new TreeMap<>();
     private final Map<Integer, Long> marksTicks = new HashMap<>();
+    private final Map<Integer, MarketMode> modes = new HashMap<>();
     private final Map<Integer, Long> cashBalances = new HashMap<>();
     private final Map<Integer, Map<Integer, Holding>> holdings = new HashMap<>();
     private Side lastTakerSide = Side.BUY;
@@ -96,7 +98,10 @@ final class StreamAuditor implements BatchExecutor {
                     }
                 }
             }
-            case PriceEventDecoder event -> marksTicks.put(key, event.markPriceTicks());
+            case PriceEventDecoder event -> {
+                marksTicks.put(key, event.markPriceTicks());
+                modes.put(key, event.mode());
+            }
             case BalanceEventDecoder event -> {
                 if (key > Limits.FEE_ACCOUNT_ID) {
                     assertThat(cashBalances.merge(key, event.amount(), Long::sum))
@@ -104,7 +109,9 @@ final class StreamAuditor implements BatchExecutor {
                 }
             }
             case FillEventDecoder event -> {
-                if (event.orderId() == 0 && event.side() == lastTakerSide) {
+                if (event.orderId() == 0
+                        && event.side() == lastTakerSide
+                        && modes.get(event.marketId()) != MarketMode.SETTLING) {
                     checkBelowMaintenance(key);
                 }
                 assertThat(cashBalances.merge(key, event.realizedPnl() - event.fee(), Long::sum))

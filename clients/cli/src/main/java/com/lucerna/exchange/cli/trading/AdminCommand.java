@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
             ReplaceCertificateCommand.class,
             SetMarketCommand.class,
             AdminCommand.SetMode.class,
+            SettleMarketCommand.class,
             AdminCommand.SetWithdrawals.class,
             AdminCommand.SetEpochLength.class,
             AdminCommand.SetDisconnectGrace.class

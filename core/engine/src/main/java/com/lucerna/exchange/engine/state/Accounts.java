@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
@@ -27,6 +28,8 @@ public final class Accounts {
     private final long accountsAddress;
     private final long positionsAddress;
     private int accountCount;
+    /** One bit for each id that has an account. */
+    private long[] idBits = new long[1];
 
     Accounts(Store store) {
         table = new Table(store, AccountRecord.LAYOUT, EngineLimits.MAX_ID + 1);
@@ -71,6 +74,10 @@ public final class Accounts {
             AccountRecord.ACCOUNT_ID.set(account, accountId);
             directories.ensureUsed((accountId + 1) * DIRECTORY_BYTES);
             accountCount++;
+            if (accountId / Long.SIZE >= idBits.length) {
+                idBits = Arrays.copyOf(idBits, 2 * (accountId / Long.SIZE));
+            }
+            idBits[accountId / Long.SIZE] |= 1L << accountId;
         }
         return account;
     }
@@ -81,6 +88,16 @@ public final class Accounts {
 
     public int getMaxAccountId() {
         return table.getIndexLimit() - 2;
+    }
+
+    /** Returns the lowest id of an account from {@code accountId} on, which must not exceed the highest. */
+    public int findAccountIdFrom(int accountId) {
+        int wordIndex = accountId / Long.SIZE;
+        long bits = idBits[wordIndex] & (-1L << accountId);
+        while (bits == 0) {
+            bits = idBits[++wordIndex];
+        }
+        return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits);
     }
 
     public long getCash(int accountId) {
@@ -154,6 +171,17 @@ public final class Accounts {
         long bit = 1L << (marketId - 1);
         UnsafeApi.putLong(word, hasPosition ? UnsafeApi.getLong(word) | bit : UnsafeApi.getLong(word) & ~bit);
         AccountRecord.POSITION_COUNT.set(account, AccountRecord.POSITION_COUNT.get(account) + (hasPosition ? 1 : -1));
+    }
+
+    void clearGainOffsets() {
+        for (int accountId = 0; accountId <= getMaxAccountId(); accountId++) {
+            long record = getPosition(accountId, 0);
+            if (PositionRecord.HOLD_NUMBER.get(record) != 0) {
+                positions.prepareWrite(record);
+                PositionRecord.HOLD_NUMBER.set(record, 0);
+                PositionRecord.GAIN_OFFSET.set(record, 0);
+            }
+        }
     }
 
     long getLiveBytes() {

@@ -20,6 +20,8 @@ public final class BookSide {
     private final LevelPages pages;
     private final long ordersAddress;
     private final SortedIndex pageByFirstRank;
+    private final LiveOrderIndex liveOrders;
+    private boolean isIndexActive;
     private int bestLevelId = NO_LEVEL;
     private long bestRank = Long.MAX_VALUE;
     private int orderCount;
@@ -30,6 +32,7 @@ public final class BookSide {
         this.pages = pages;
         ordersAddress = orders.getAddress();
         pageByFirstRank = new SortedIndex(treeNodes);
+        liveOrders = new LiveOrderIndex(this, orders, treeNodes);
     }
 
     public static int getBookId(int marketId, int side) {
@@ -56,6 +59,27 @@ public final class BookSide {
     /** Returns whether {@code priceTicks} comes after {@code otherPriceTicks} in matching order. */
     public boolean isWorsePrice(int priceTicks, int otherPriceTicks) {
         return (priceTicks ^ rankMask) > (otherPriceTicks ^ rankMask);
+    }
+
+    /** Returns whether a resting order comes after another in matching order. */
+    public boolean isLaterOrder(long order, long otherOrder) {
+        int priceTicks = OrderRecord.PRICE_TICKS.get(order);
+        int otherPriceTicks = OrderRecord.PRICE_TICKS.get(otherOrder);
+        return priceTicks == otherPriceTicks
+                ? OrderRecord.PRIORITY.get(order) > OrderRecord.PRIORITY.get(otherOrder)
+                : isWorsePrice(priceTicks, otherPriceTicks);
+    }
+
+    public LiveOrderIndex getLiveOrders() {
+        return liveOrders;
+    }
+
+    void setIndexActive(boolean isActive) {
+        isIndexActive = isActive;
+    }
+
+    int getPriceRank(int priceTicks) {
+        return priceTicks ^ rankMask;
     }
 
     public int getBestLevelId() {
@@ -111,6 +135,9 @@ public final class BookSide {
         int levelId = findLevelId(OrderRecord.PRICE_TICKS.get(order));
         assignLevel(order, levelId, LevelPages.QUEUE.head().get(pages.getLevel(levelId)) != NO_INDEX);
         appendToLevel(order);
+        if (isIndexActive) {
+            liveOrders.addOrder(order);
+        }
     }
 
     /** The first half of {@link #appendOrder}, for a restore. It writes to structures that all books share. */
@@ -127,6 +154,9 @@ public final class BookSide {
     }
 
     void removeOrder(long order) {
+        if (isIndexActive) {
+            liveOrders.removeOrder(order);
+        }
         int levelId = OrderRecord.LEVEL.get(order);
         long level = pages.getLevel(levelId);
         LevelPages.QUEUE.removeRecord(ordersAddress, level, order);

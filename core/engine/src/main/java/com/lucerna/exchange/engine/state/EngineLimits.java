@@ -16,6 +16,7 @@ public final class EngineLimits {
 
     public static final int MAX_KNOWN_ORDERS = MAX_OPEN_ORDERS + MAX_CLOSED_ORDERS;
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
+    public static final int MAX_UNTRIGGERED_ORDERS = 1_024;
     public static final int MAX_SESSIONS_PER_KEY = 256;
     public static final int MAX_KEYS = 1 << 20;
     public static final int MAX_PRICE_LEVELS = (1 << 25) - 1;

@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** An expiry, a trigger and a voided side for each open order; the level pages; the two kinds of timer. */
+    /** For each open order an expiry, a voided side, and a trigger or a live-order entry; level pages; timers. */
     private static final int MAX_TREE_NODE_COUNT = 3 * EngineLimits.MAX_OPEN_ORDERS
             + EngineLimits.MAX_PRICE_LEVELS
             + EngineLimits.MAX_POSITIONS
@@ -58,6 +58,14 @@ public final class ExchangeState {
             globalTable.prepareWrite(global);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
+            if (rulesVersion
+                    < RulesVersion
+                            .V3) { // The phases of a haircut become a ranking without requested queues, which leads to
+                // a new scan.
+                GlobalRecord.SCAN_PHASE.set(global, Math.min(GlobalRecord.SCAN_PHASE.get(global), ScanPhases.RANKING));
+                accounts.clearGainOffsets();
+                markets.haltRetiredMarkets();
+            }
         }
         this.rulesVersion = rulesVersion;
     }

@@ -41,8 +41,22 @@ public final class GlobalRecord {
     /** The id of the first order placed under rules version 3, or 0 before the first batch under it. */
     static final Field.Int64 FIRST_TRACKED_ORDER_ID = LAYOUT.addInt64("firstTrackedOrderId");
 
-    public static final RecordCodec CODEC =
-            new RecordCodec(LAYOUT.getFields()).introduceFields(RulesVersion.V3, OUTAGE_MS, FIRST_TRACKED_ORDER_ID);
+    /** The market whose trigger fired last. */
+    public static final Field.Int32 TRIGGER_CURSOR = LAYOUT.addInt32("triggerCursor");
+    /** 0 outside a gain hold, 1 if the present scan can end the hold, and 2 if only a later scan can. */
+    public static final Field.Int32 HOLD_STAGE = LAYOUT.addInt32("holdStage");
+
+    public static final Field.Int64 HOLD_NUMBER = LAYOUT.addInt64("holdNumber");
+    /** The sum of the negative equities that the present scanning phase has found. */
+    public static final Field.Int64 SCAN_DEFICIT = LAYOUT.addInt64("scanDeficit");
+    /** That sum at the end of the last scanning phase. */
+    public static final Field.Int64 DEFICIT = LAYOUT.addInt64("deficit");
+    /** The gains that the present haircut has measured and not visited yet. */
+    public static final Field.Int64 GAIN_TOTAL = LAYOUT.addInt64("gainTotal");
+
+    public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(
+                    RulesVersion.V3, OUTAGE_MS, FIRST_TRACKED_ORDER_ID, TRIGGER_CURSOR, HOLD_STAGE, HOLD_NUMBER, SCAN_DEFICIT, DEFICIT, GAIN_TOTAL);
 
     private GlobalRecord() {}
 }

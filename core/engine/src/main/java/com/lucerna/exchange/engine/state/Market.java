@@ -92,6 +92,23 @@ public final class Market {
         return MarketRecord.MODE.get(record) == mode.value();
     }
 
+    public boolean hasOpenOrders() {
+        return bids.getOrderCount() > 0
+                || asks.getOrderCount() > 0
+                || !risingTriggers.isEmpty()
+                || !fallingTriggers.isEmpty();
+    }
+
+    /** Returns whether the market is settling or delisted. */
+    public boolean isRetired() {
+        return hasMode(MarketMode.SETTLING) || hasMode(MarketMode.DELISTED);
+    }
+
+    /** Returns the lowest initial margin rate, which is that of the first tier. */
+    public int getMinMarginPpm() {
+        return firstTierPpm;
+    }
+
     public boolean isFresh(long timeMs, long nowMs) {
         long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);
         return timeoutMs == 0 || nowMs - timeMs <= timeoutMs;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -69,7 +70,13 @@ public final class MarketRecord {
                     LAYOUT.addInt64("source" + i + ".timeMs")))
             .toList();
 
-    public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields());
+    /** What a long lot gained by mark moves and funding since a scan last confirmed solvency, in 10^-9 ticks. */
+    public static final Field.Int64 DRIFT = LAYOUT.addInt64("drift");
+    /** The same since the last scanning phase began. */
+    public static final Field.Int64 SCAN_DRIFT = LAYOUT.addInt64("scanDrift");
+
+    public static final RecordCodec CODEC =
+            new RecordCodec(LAYOUT.getFields()).introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT);
 
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class Markets {
     private final @Nullable Market[] marketById = new Market[EngineLimits.MAX_MARKET_ID + 1];
     private final Market[] @Nullable [] singletonById = new Market[EngineLimits.MAX_MARKET_ID + 1][];
     private Market[] listedMarkets = {};
+    private Market[] settlingMarkets = {};
     private int envelopeVersion = 1;
     private int fundingVersion = 1;
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
@@ -80,8 +82,20 @@ public final class Markets {
     /** Rebuilds what is derived from the market's parameters. */
     public void reloadParameters(Market market) {
         market.loadTiers();
+        listSettlingMarkets();
         renewEnvelopes();
         updateNextFundingTime();
+    }
+
+    public void setMode(Market market, MarketMode mode) {
+        market.prepareWrite();
+        MarketRecord.MODE.set(market.record, mode.value());
+        listSettlingMarkets();
+    }
+
+    /** Returns the markets in the mode {@code SETTLING}, by id. The caller must not modify the array. */
+    public Market[] getSettlingMarkets() {
+        return settlingMarkets;
     }
 
     public void setMarkTicks(Market market, int markTicks) {
@@ -170,6 +184,21 @@ public final class Markets {
             market.prepareWrite();
             MarketRecord.CODEC.clearLaterFields(market.record, rulesVersion);
         }
+    }
+
+    /** Replaces the modes that rules version 2 lacks. */
+    void haltRetiredMarkets() {
+        for (Market market : listedMarkets) {
+            if (market.isRetired()) {
+                setMode(market, MarketMode.HALTED);
+            }
+        }
+    }
+
+    private void listSettlingMarkets() {
+        settlingMarkets = Arrays.stream(listedMarkets)
+                .filter(market -> market.hasMode(MarketMode.SETTLING))
+                .toArray(Market[]::new);
     }
 
     long getLiveBytes() {

@@ -149,6 +149,7 @@ public final class OpenOrders {
             orderByExpiry.addEntry(getExpiryMs(order), orderId, orders.getIndex(order));
         }
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
+            PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), 1);
             getTriggers(order, market).addEntry(getTriggerKey(order), orderId, orders.getIndex(order));
         }
     }
@@ -156,6 +157,7 @@ public final class OpenOrders {
     /** Turns an untriggered order into a writable open one that does not rest yet. */
     public void releaseTrigger(long order, Market market) {
         orders.prepareWrite(order);
+        PositionRecord.UNTRIGGERED_COUNT.add(getPosition(order), -1);
         getTriggers(order, market).removeEntry(getTriggerKey(order), OrderRecord.ORDER_ID.get(order));
         OrderRecord.setStatus(order, OrderRecord.STATUS_OPEN);
     }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Everything about one account in one market: the position, the lists of its orders, a pending mass cancel and the
- * dead-man timer. The record for market 0 holds only the timer that covers all markets.
+ * dead-man timer. The record for market 0 holds only the timer that covers all markets, and the gain offset.
  */
 public final class PositionRecord {
     public static final Layout LAYOUT = new Layout("position", 128);
@@ -51,6 +51,15 @@ public final class PositionRecord {
     public static final Field.Int64 RANKING_SCORE = LAYOUT.addInt64("rankingScore");
     /** 0 if the timer is not armed. */
     public static final Field.Int64 DEAD_MAN_DEADLINE_MS = LAYOUT.addInt64("deadManDeadlineMs");
+
+    /** Derived; voided orders count. */
+    public static final Field.Int32 UNTRIGGERED_COUNT = LAYOUT.addInt32("untriggeredCount");
+
+    /** In the record of market 0: the gain hold for which {@link #GAIN_OFFSET} is valid. */
+    public static final Field.Int64 HOLD_NUMBER = new Field.Int64("holdNumber", RANKING_NUMBER.offset());
+
+    /** In the record of market 0: what the account's fills and payments add to the drift of its present positions. */
+    public static final Field.Int64 GAIN_OFFSET = new Field.Int64("gainOffset", RANKING_SCORE.offset());
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
             ACCOUNT_ID,
@@ -102,6 +111,7 @@ public final class PositionRecord {
                 || COST.get(position) != 0
                 || BUY_VOID_REASON.get(position) != 0
                 || SELL_VOID_REASON.get(position) != 0
-                || DEAD_MAN_DEADLINE_MS.get(position) != 0;
+                || DEAD_MAN_DEADLINE_MS.get(position) != 0
+                || HOLD_NUMBER.get(position) != 0;
     }
 }

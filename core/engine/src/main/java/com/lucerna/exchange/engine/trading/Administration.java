@@ -11,7 +11,6 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
-import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.MessageList;
@@ -27,6 +26,7 @@ import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
+import com.lucerna.exchange.protocol.sbe.SettleMarketDecoder;
 
 /** Verifies and executes the administrator's signed command lists. */
 final class Administration {
@@ -43,7 +43,7 @@ final class Administration {
     private final PriceOracle oracle;
     private final Funding funding;
     private final MarketListing listing;
-    private final EventWriter events;
+    private final MarketModes modes;
 
     Administration(
             ExchangeState state,
@@ -52,13 +52,13 @@ final class Administration {
             Connections connections,
             PriceOracle oracle,
             Funding funding,
-            EventWriter events) {
+            MarketModes modes) {
         this.state = state;
         this.verifier = verifier;
         this.connections = connections;
         this.oracle = oracle;
         this.funding = funding;
-        this.events = events;
+        this.modes = modes;
         this.input = input;
         listing = new MarketListing(state, funding);
     }
@@ -106,7 +106,9 @@ final class Administration {
                 revokeKey(input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
             case SetMarketDecoder.TEMPLATE_ID -> listing.setMarket(input.wrapDecoder(new SetMarketDecoder(), message));
             case SetMarketModeDecoder.TEMPLATE_ID ->
-                setMarketMode(input.wrapDecoder(new SetMarketModeDecoder(), message));
+                modes.setMarketMode(input.wrapDecoder(new SetMarketModeDecoder(), message));
+            case SettleMarketDecoder.TEMPLATE_ID ->
+                modes.settleMarket(input.wrapDecoder(new SettleMarketDecoder(), message));
             case SettleFundingDecoder.TEMPLATE_ID ->
                 settleFunding(input.wrapDecoder(new SettleFundingDecoder(), message));
             case SetEpochScheduleDecoder.TEMPLATE_ID ->
@@ -167,20 +169,6 @@ final class Administration {
         KeyRecord.IS_REVOKED.set(key, 1);
         oracle.dropSources(keyId);
         connections.endSessionsOfKey(key);
-        return ResultCode.OK;
-    }
-
-    private ResultCode setMarketMode(SetMarketModeDecoder command) {
-        Market[] markets = state.markets.selectMarkets(command.marketId());
-        if (markets == null) {
-            return ResultCode.UNKNOWN_MARKET;
-        }
-        for (Market market : markets) {
-            market.prepareWrite();
-            MarketRecord.MODE.set(market.record, command.modeRaw());
-            events.emitPriceEvent(market);
-        }
-        state.requestRiskScan();
         return ResultCode.OK;
     }
 

@@ -22,6 +22,7 @@ public final class BatchExecutor {
     private final ExchangeState state;
     private final InputBuffer input;
     private final EventWriter events;
+    private final StepBudget stepBudget;
     private final Ledger ledger;
     private final OrderRemover remover;
     private final Triggers triggers;
@@ -45,20 +46,29 @@ public final class BatchExecutor {
         events = new EventWriter(state);
         CommandResult result = new CommandResult();
         MarginCalculator margin = new MarginCalculator(state);
-        ledger = new Ledger(state, margin, events);
+        GainHold hold = new GainHold(state);
+        stepBudget = new StepBudget(state);
+        ledger = new Ledger(state, margin, hold, events);
         remover = new OrderRemover(state, events, result);
-        Matcher matcher = new Matcher(state, margin, ledger, remover, events, result);
-        EntryChecks entryChecks = new EntryChecks(state, margin);
-        triggers = new Triggers(state, entryChecks, matcher, remover);
+        Matcher matcher = new Matcher(state, margin, ledger, remover, events, result, stepBudget);
+        EntryChecks entryChecks = new EntryChecks(state, margin, result, stepBudget);
+        triggers = new Triggers(state, entryChecks, matcher, remover, result);
         massCancels = new MassCancels(state, remover, result);
-        funding = new Funding(state, events);
+        funding = new Funding(state, hold, events);
+        PriceOracle oracle = new PriceOracle(state, funding, hold, events);
+        MarketModes modes = new MarketModes(state, oracle, events);
         riskScan = new RiskScan(
-                state, margin, ledger, remover, new Liquidator(state, margin, ledger, matcher, remover, events));
+                state,
+                margin,
+                ledger,
+                remover,
+                new Liquidator(state, margin, ledger, matcher, remover, events),
+                hold,
+                modes);
         connections = new Connections(state, events);
-        PriceOracle oracle = new PriceOracle(state, funding, events);
+
         OrderCommands orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result);
-        Administration administration =
-                new Administration(state, input, verifier, connections, oracle, funding, events);
+        Administration administration = new Administration(state, input, verifier, connections, oracle, funding, modes);
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state, input, orders, massCancels, ledger, oracle, triggers, administration, result);
         sequencer = new RequestSequencer(state, input, connections, dispatcher, events, result);
@@ -82,7 +92,10 @@ public final class BatchExecutor {
             executeInputs(list + MessageList.LENGTH_BYTES, list + length);
         }
         remover.removeDueOrders(length);
+        // Triggers have a budget of their own, and the next batch starts with a full one.
+        stepBudget.resetBudget();
         triggers.fireDueOrders();
+        stepBudget.resetBudget();
         riskScan.runSlice();
         state.knownOrders.forgetClosedOrders(length);
         events.flushRecords();

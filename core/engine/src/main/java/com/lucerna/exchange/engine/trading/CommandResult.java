@@ -9,14 +9,25 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 /** The stored result of the command that is executing. Outside a command its methods do nothing. */
 final class CommandResult {
     private long record = NO_RECORD;
+    private int workCount;
 
     void beginCommand(long resultRecord) {
         record = resultRecord;
+        workCount = 0;
     }
 
     void endCommand(ResultCode code) {
         ResultRecord.CODE.set(record, code.value());
         record = NO_RECORD;
+    }
+
+    /** Returns the match steps of the last command. They are not stored, so that a resend is not charged again. */
+    int getWorkCount() {
+        return workCount;
+    }
+
+    void setWorkCount(int workCount) {
+        this.workCount = workCount;
     }
 
     void setValue(long value) {

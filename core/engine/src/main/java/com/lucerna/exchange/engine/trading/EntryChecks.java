@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -22,12 +23,12 @@ final class EntryChecks {
     private final MarginCalculator margin;
     private final FillOrKillCheck fillOrKill;
 
-    EntryChecks(ExchangeState state, MarginCalculator margin) {
+    EntryChecks(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
         this.state = state;
         markets = state.markets;
         accounts = state.accounts;
         this.margin = margin;
-        fillOrKill = new FillOrKillCheck(state, margin);
+        fillOrKill = new FillOrKillCheck(state, margin, result, budget);
     }
 
     /** Returns the first failure. It gives a market order its price, and cuts a reduce-only order's lots. */
@@ -62,6 +63,19 @@ final class EntryChecks {
         return isFillOrKill && !fillOrKill.wouldFill(request, position, market)
                 ? ResultCode.FILL_OR_KILL_UNFILLED
                 : ResultCode.OK;
+    }
+
+    /** The checks of a new order with a trigger, which holds no margin until it fires. */
+    ResultCode checkUntriggered(int accountId, long position) {
+        if (!state.hasRules(RulesVersion.V3)) {
+            return ResultCode.OK;
+        }
+        if (PositionRecord.UNTRIGGERED_COUNT.get(position) >= EngineLimits.MAX_UNTRIGGERED_ORDERS) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        return margin.hasPositiveEquity(accounts.getAccount(accountId))
+                ? ResultCode.OK
+                : ResultCode.INSUFFICIENT_MARGIN;
     }
 
     private ResultCode checkReduceOnly(OrderRequest request, long position) {

@@ -97,7 +97,7 @@ final class EventWriter {
         return MessageWriter.beginMessage(encoder, buffer, (int) (message - bufferAddress));
     }
 
-    void emitResult(int shardId, int sessionId, int connectionId, long record) {
+    void emitResult(int shardId, int sessionId, int connectionId, long record, int workCount) {
         long block = appendMessage(RESULT_HEADER, ResultEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_GATEWAY, shardId);
 
         putInt(block + ResultEncoder.sessionIdEncodingOffset(), sessionId);
@@ -111,6 +111,7 @@ final class EventWriter {
         putLong(block + ResultEncoder.remainingLotsEncodingOffset(), ResultRecord.REMAINING_LOTS.get(record));
         putLong(block + ResultEncoder.valueEncodingOffset(), ResultRecord.VALUE.get(record));
         putLong(block + ResultEncoder.timeMsEncodingOffset(), ResultRecord.TIME_MS.get(record));
+        putInt(block + ResultEncoder.workCountEncodingOffset(), workCount);
     }
 
     /** Returns the event's sequence number. */

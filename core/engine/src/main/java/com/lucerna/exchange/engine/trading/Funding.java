@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -9,7 +10,10 @@ import com.lucerna.exchange.engine.state.Sides;
 
 /** Samples premiums and advances each market's funding index. Positions settle lazily, in {@link Ledger}. */
 final class Funding {
-    private static final int IMPACT_LEVEL_COUNT = 16;
+    private static final int V2_IMPACT_LEVEL_COUNT = 16;
+    /** Traders control the premium, so one payment must be well within the maintenance margin. */
+    private static final int MARGIN_PER_MAX_RATE = 4;
+
     private static final long MAX_PREMIUM_PPB = 100_000_000;
     private static final long INTEREST_PPB = 100_000;
     private static final long MAX_INTEREST_ADJUSTMENT_PPB = 500_000;
@@ -17,9 +21,11 @@ final class Funding {
     private static final long MAX_INDEX_PER_PRICE_TICK = 250_000_000;
 
     private final ExchangeState state;
+    private final GainHold hold;
     private final EventWriter events;
 
-    Funding(ExchangeState state, EventWriter events) {
+    Funding(ExchangeState state, GainHold hold, EventWriter events) {
+        this.hold = hold;
         this.state = state;
         this.events = events;
     }
@@ -45,7 +51,7 @@ final class Funding {
             long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
             if (dueTimeMs != 0 && dueTimeMs <= nowMs) {
                 if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(nowMs)) {
-                    applyRate(market, computeRatePpb(market.record));
+                    applyRate(market, computeRatePpb(market));
                 }
                 restartInterval(market);
             }
@@ -72,27 +78,37 @@ final class Funding {
             return;
         }
         market.prepareWrite();
+        hold.recordMove(market, -indexTicks * ratePpb);
         state.markets.setFundingIndex(market, fundingIndex);
         MarketRecord.FUNDING_RATE_PPB.set(market.record, ratePpb);
         events.emitFundingEvent(market, ratePpb);
         state.requestRiskScan();
     }
 
-    private static long computeRatePpb(long record) {
+    private long computeRatePpb(Market market) {
+        long record = market.record;
         long premiumPpb = MarketRecord.PREMIUM_SUM_PPB.get(record) / MarketRecord.PREMIUM_COUNT.get(record);
         long periodRatePpb = premiumPpb
                 + Math.clamp(INTEREST_PPB - premiumPpb, -MAX_INTEREST_ADJUSTMENT_PPB, MAX_INTEREST_ADJUSTMENT_PPB);
         long maxRatePpb = 1000L * MarketRecord.MAX_FUNDING_RATE_PPM.get(record);
+        if (state.hasRules(RulesVersion.V3)) {
+            maxRatePpb = Math.min(maxRatePpb, 1000L * market.getMinMarginPpm() / MARGIN_PER_MAX_RATE);
+        }
         return Math.clamp(
                 periodRatePpb * MarketRecord.FUNDING_INTERVAL_MS.get(record) / RATE_PERIOD_MS, -maxRatePpb, maxRatePpb);
     }
 
-    private static long findImpactPrice(Market market, int side, long indexTicks) {
+    /** Returns the impact price if it is better than the index. A worse one adds no premium, so the walk ends there. */
+    private long findImpactPrice(Market market, int side, long indexTicks) {
         BookSide book = market.getBook(side);
         long missingNotional = MarketRecord.IMPACT_NOTIONAL.get(market.record);
         int levelId = book.getBestLevelId();
-        for (int i = 0; i < IMPACT_LEVEL_COUNT && levelId != BookSide.NO_LEVEL; i++) {
+        int maxLevelCount = state.hasRules(RulesVersion.V3) ? Integer.MAX_VALUE : V2_IMPACT_LEVEL_COUNT;
+        for (int i = 0; i < maxLevelCount && levelId != BookSide.NO_LEVEL; i++) {
             int priceTicks = book.getPriceTicks(levelId);
+            if (book.isWorsePrice(priceTicks, (int) indexTicks)) {
+                break;
+            }
             // A level's notional can exceed 64 bits, so the comparison is in lots.
             if (book.getTotalLots(levelId) >= Math.ceilDiv(missingNotional, market.getNotional(1, priceTicks))) {
                 return priceTicks;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -17,16 +18,18 @@ import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 
-/** Every movement of money: fills, funding payments, insurance payments, deposits and withdrawals. */
+/** Every movement of money: fills, funding payments, insurance payments, haircuts, deposits and withdrawals. */
 final class Ledger {
     private final ExchangeState state;
     private final Accounts accounts;
     private final MarginCalculator margin;
+    private final GainHold hold;
     private final EventWriter events;
     private final long insuranceAccount;
     private final long feeAccount;
 
-    Ledger(ExchangeState state, MarginCalculator margin, EventWriter events) {
+    Ledger(ExchangeState state, MarginCalculator margin, GainHold hold, EventWriter events) {
+        this.hold = hold;
         this.state = state;
         this.margin = margin;
         this.events = events;
@@ -66,6 +69,9 @@ final class Ledger {
         }
         market.prepareWrite();
         MarketRecord.OPEN_INTEREST_LOTS.add(market.record, Math.max(0, newLots) - Math.max(0, oldLots));
+        if (hold.isActive()) {
+            hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
+        }
         accounts.addCash(account, realizedPnl - fee);
         accounts.addCash(kind == FillKind.LIQUIDATION ? insuranceAccount : feeAccount, fee);
         events.emitFillEvent(trade, position, side, kind, orderId, fee, realizedPnl);
@@ -87,6 +93,9 @@ final class Ledger {
         if (MarketRecord.FUNDING_DUST.add(market.record, dust) >= Arithmetic.BILLION) {
             MarketRecord.FUNDING_DUST.add(market.record, -Arithmetic.BILLION);
             accounts.addCash(insuranceAccount, 1);
+            if (state.hasRules(RulesVersion.V3)) {
+                events.emitBalanceEvent(insuranceAccount, market.id, BalanceReason.FUNDING, 1);
+            }
         }
         if (payment != 0) {
             events.emitBalanceEvent(account, market.id, BalanceReason.FUNDING, -payment);
@@ -102,8 +111,18 @@ final class Ledger {
         }
         accounts.addCash(insuranceAccount, -payment);
         accounts.addCash(account, payment);
+        if (hold.isActive()) {
+            hold.addOffset(AccountRecord.ACCOUNT_ID.get(account), payment);
+        }
         events.emitBalanceEvent(account, marketId, BalanceReason.INSURANCE, payment);
         return payment;
+    }
+
+    /** Moves a positive {@code amount} to the insurance fund. */
+    void chargeHaircut(long account, long amount) {
+        accounts.addCash(account, -amount);
+        accounts.addCash(insuranceAccount, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.HAIRCUT, -amount);
     }
 
     void creditDeposit(DepositInputDecoder deposit) {
@@ -121,7 +140,7 @@ final class Ledger {
         AccountRecord.DEPOSITED_TOTAL.add(account, amount);
         GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
         events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
-        if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
+        if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
             state.requestRiskScan();
         }
     }

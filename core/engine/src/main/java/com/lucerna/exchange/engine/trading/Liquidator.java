@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.BinomialHeap;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -16,7 +17,7 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 
-/** Reduces the largest position of an account under maintenance margin, in the book or by deleveraging. */
+/** Reduces a position of an account under maintenance margin, in the book or by deleveraging, or closes a settled one. */
 final class Liquidator {
     private static final int MAX_STEP_COUNT = 64;
 
@@ -37,6 +38,7 @@ final class Liquidator {
     private int bankruptcyPriceTicks;
     private long equity;
     private long maintenanceMargin;
+    private boolean isSettlement;
 
     Liquidator(
             ExchangeState state,
@@ -57,13 +59,57 @@ final class Liquidator {
     }
 
     /** Sends one order for the account that was evaluated last. Returns the number of steps, which is 0 if blocked. */
-    int sendOrder(long liquidatedAccount) {
-        account = liquidatedAccount;
+    int liquidatePosition(long liquidatedPosition) {
+        Market market = beginOrder(liquidatedPosition, false);
         equity = margin.equity;
         maintenanceMargin = margin.maintenanceMargin;
-        position = findLargestPosition();
+        return endOrder(market, state.hasRules(RulesVersion.V3) ? tradeWithinShare(market) : tradeWithinFund(market));
+    }
+
+    /** Closes a position of a settling market at the mark. Returns the number of steps, which is 0 if blocked. */
+    int settlePosition(long settledPosition) {
+        Market market = beginOrder(settledPosition, true);
+        bankruptcyPriceTicks = market.getMarkTicks();
+        return endOrder(market, deleveragePosition(market, market.getMarkTicks()));
+    }
+
+    private Market beginOrder(long orderPosition, boolean isSettlementOrder) {
+        position = orderPosition;
+        isSettlement = isSettlementOrder;
+        account = accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position));
         positionSide = Sides.getPositionSide(PositionRecord.LOTS.get(position));
-        Market market = state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+        return state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+    }
+
+    private int endOrder(Market market, int stepCount) {
+        if (stepCount == 0) {
+            requestQueues();
+        }
+        matcher.trimCounterparties(market);
+        return stepCount;
+    }
+
+    /**
+     * Limits the slippage to the position's share of the equity, so that a liquidation never creates a deficit. If a price
+     * move has created one, the fund pays at most as much again for slippage.
+     */
+    private int tradeWithinShare(Market market) {
+        int sign = Sides.getSign(positionSide);
+        int markTicks = market.getMarkTicks();
+        long size = market.getNotional(getPositionLots(), 1);
+        long share = maintenanceMargin == 0
+                ? 0
+                : Arithmetic.multiplyDivideDown(
+                        Math.abs(equity),
+                        market.computeMaintenanceMargin(getPositionLots(), markTicks),
+                        maintenanceMargin);
+        long allowance = equity >= 0 ? share : Math.clamp(ledger.getInsuranceCash() + equity, 0, share);
+        bankruptcyPriceTicks = market.clampPrice(markTicks - sign * Math.floorDiv(Long.signum(equity) * share, size));
+        return tradeWithinLimit(market, market.clampPrice(markTicks - sign * (allowance / size)), markTicks);
+    }
+
+    /** The prices of rules version 2, under which slippage can use up the fund and deleveraging passes on a deficit. */
+    private int tradeWithinFund(Market market) {
         int sign = Sides.getSign(positionSide);
         int markTicks = market.getMarkTicks();
         long size = market.getNotional(getPositionLots(), 1);
@@ -71,22 +117,19 @@ final class Liquidator {
         bankruptcyPriceTicks = market.clampPrice(markTicks + sign * Math.min(deficitTicks, Integer.MAX_VALUE));
         int lossLimitTicks = market.clampPrice(
                 bankruptcyPriceTicks - sign * ((Math.max(0, equity) + ledger.getInsuranceCash()) / size));
+        boolean isFundSufficient = ledger.getInsuranceCash() >= Math.abs(bankruptcyPriceTicks - markTicks) * size;
+        return tradeWithinLimit(market, lossLimitTicks, isFundSufficient ? markTicks : bankruptcyPriceTicks);
+    }
+
+    private int tradeWithinLimit(Market market, int lossLimitTicks, int deleveragingTicks) {
+        int sign = Sides.getSign(positionSide);
+        int markTicks = market.getMarkTicks();
         int slippageLimitTicks = market.clampPrice(markTicks
                 - sign * Arithmetic.scalePpmDown(markTicks, MarketRecord.LIQUIDATION_SLIPPAGE_PPM.get(market.record)));
         int limitTicks = sign * Math.max(sign * lossLimitTicks, sign * slippageLimitTicks);
-
-        int stepCount;
-        if (market.getBook(positionSide).isReachedBy(limitTicks)) {
-            stepCount = tradeInBook(market, limitTicks);
-        } else {
-            boolean isFundSufficient = ledger.getInsuranceCash() >= Math.abs(bankruptcyPriceTicks - markTicks) * size;
-            stepCount = deleveragePosition(market, isFundSufficient ? markTicks : bankruptcyPriceTicks);
-        }
-        if (stepCount == 0) {
-            requestQueues();
-        }
-        matcher.trimCounterparties(market);
-        return stepCount;
+        return market.getBook(positionSide).isReachedBy(limitTicks)
+                ? tradeInBook(market, limitTicks)
+                : deleveragePosition(market, deleveragingTicks);
     }
 
     private int tradeInBook(Market market, int limitTicks) {
@@ -102,6 +145,9 @@ final class Liquidator {
                 long fullPenalty = ledger.getInsuranceCash() > EngineLimits.BALANCE_LIMIT
                         ? 0
                         : trade.computeFee(MarketRecord.LIQUIDATION_PENALTY_PPM.get(market.record));
+                if (state.hasRules(RulesVersion.V3)) {
+                    fullPenalty = Math.clamp(-computeShortfall(), 0, fullPenalty);
+                }
                 matcher.fillMaker(trade, maker, FillKind.LIQUIDATION, 0);
                 fillAccount(
                         FillKind.LIQUIDATION,
@@ -127,7 +173,7 @@ final class Liquidator {
             ledger.applyFill(trade, counterparty, positionSide, FillKind.DELEVERAGE, 0, 0);
             matcher.addCounterparty(counterparty);
             fillAccount(FillKind.DELEVERAGE, 0);
-            GlobalRecord.DELEVERAGE_COUNT.add(state.global, 1);
+            GlobalRecord.DELEVERAGE_COUNT.add(state.global, isSettlement ? 0 : 1);
             state.requestRiskScan();
         }
         return stepCount;
@@ -151,25 +197,36 @@ final class Liquidator {
         ledger.applyFill(trade, position, trade.takerSide, kind, 0, penalty);
         maintenanceMargin += market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
         equity += trade.computeEquityChange(trade.takerSide) - penalty;
-        long shortfall =
-                Sides.getSign(positionSide) * market.getNotional(trade.lots, bankruptcyPriceTicks - trade.priceTicks);
-        equity += ledger.payInsurance(account, market.id, Math.min(-equity, shortfall));
+        equity += ledger.payInsurance(account, market.id, Math.min(-equity, computeShortfall()));
+    }
+
+    /** Returns by how much the trade is worse for the account than one at the bankruptcy price. */
+    private long computeShortfall() {
+        return Sides.getSign(positionSide)
+                * trade.market.getNotional(trade.lots, bankruptcyPriceTicks - trade.priceTicks);
     }
 
     private boolean needsStep(int stepCount) {
-        return stepCount < MAX_STEP_COUNT && getPositionLots() > 0 && equity < maintenanceMargin;
+        return stepCount < MAX_STEP_COUNT && getPositionLots() > 0 && (isSettlement || equity < maintenanceMargin);
     }
 
     private int getPositionLots() {
         return Math.abs(PositionRecord.LOTS.get(position));
     }
 
-    private long findLargestPosition() {
+    /** Returns the largest position in a live market, or no record. Before rules version 3 all markets must be live. */
+    long findLiquidatablePosition(long account) {
         long largestPosition = NO_RECORD;
         long largestNotional = 0;
         for (int marketId = 0;
                 (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
+            if (!market.isLive(state.getNowMs())) {
+                if (state.hasRules(RulesVersion.V3)) {
+                    continue;
+                }
+                return NO_RECORD;
+            }
             long candidate = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
             long notional = market.getNotional(Math.abs(PositionRecord.LOTS.get(candidate)), market.getMarkTicks());
             if (notional > largestNotional) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -28,12 +29,16 @@ final class MarginCalculator {
     long grossNotional;
     long owedFunding;
 
+    private final ExchangeState state;
+    private final GainHold hold;
     private final Accounts accounts;
     private final Markets markets;
 
     private final long[] exposedPositions = new long[EngineLimits.MAX_MARKET_ID + 1];
 
     MarginCalculator(ExchangeState state) {
+        this.state = state;
+        hold = new GainHold(state);
         accounts = state.accounts;
         markets = state.markets;
     }
@@ -130,6 +135,14 @@ final class MarginCalculator {
         return addedMargin == 0 || equity >= computeInitialMargin(account) + addedMargin;
     }
 
+    boolean hasPositiveEquity(long account) {
+        if (getMinEquity(account) > 0) {
+            return true;
+        }
+        evaluateAccount(account);
+        return equity > 0;
+    }
+
     /** Returns whether current bounds show {@code equity >= MM}. */
     boolean hasSafeBounds(long account) {
         return AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == markets.getEnvelopeVersion()
@@ -163,7 +176,10 @@ final class MarginCalculator {
         int markTicks = market.getMarkTicks();
         long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account) + pendingEquity + equityChange;
-        if (minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
+        boolean needsFullCollateral =
+                !isReducing && !market.hasFreshIndex(state.getNowMs()) && state.hasRules(RulesVersion.V3);
+        if (!needsFullCollateral
+                && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
                 && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
             return true;
         }
@@ -173,15 +189,52 @@ final class MarginCalculator {
         long newEquity = oldEquity + equityChange;
         long oldMargin = otherMargin + market.computeMaintenanceMargin(oldLots, markTicks);
         long newMargin = otherMargin + newPositionMargin;
-        return isReducing
-                ? newEquity >= 0 && newEquity - newMargin >= Math.min(0, oldEquity - oldMargin)
-                : 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;
+        if (isReducing) {
+            return newEquity >= 0 && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
+        }
+        if (needsFullCollateral
+                && newEquity
+                        < computeNonLiveNotional(account)
+                                + market.getNotional(Math.abs(newLots) - Math.abs(storedLots), markTicks)) {
+            return false;
+        }
+        return 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;
     }
 
     /** Returns the withdrawable amount of the account that was evaluated last. */
     long computeWithdrawable(long account, long initialMargin) {
         long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));
-        return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, equity - retained));
+        if (state.hasRules(RulesVersion.V3)) {
+            retained = Math.max(retained, computeNonLiveNotional(account));
+        }
+        long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
+        return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
+    }
+
+    /** Returns the least equity after a reducing fill: an account under its margin must keep its ratio to it. */
+    private long computeRequiredEquity(long oldEquity, long oldMargin, long newMargin) {
+        if (oldEquity >= oldMargin) {
+            return newMargin;
+        }
+        if (!state.hasRules(RulesVersion.V3)) {
+            return newMargin + oldEquity - oldMargin;
+        }
+        return oldEquity <= 0 ? 0 : Arithmetic.multiplyDivideUp(oldEquity, newMargin, oldMargin);
+    }
+
+    /** Returns the notional of the positions that cannot be liquidated now, and therefore get no leverage. */
+    private long computeNonLiveNotional(long account) {
+        long notional = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = markets.getMarket(marketId);
+            if (!market.isLive(state.getNowMs())) {
+                int lots =
+                        PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
+                notional += market.getNotional(Math.abs(lots), market.getMarkTicks());
+            }
+        }
+        return notional;
     }
 
     /** Lists the positions that have or have reserved an exposure. It has no branch, so that the cache misses overlap. */

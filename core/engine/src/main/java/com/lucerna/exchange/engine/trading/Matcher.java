@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes an order against the book, and offers the parts of a step that a liquidation and a dry run share. */
 final class Matcher {
-    static final int MAX_STEP_COUNT = 512;
+    private final ExchangeState state;
+    private final StepBudget budget;
 
     private final long global;
     private final OpenOrders openOrders;
@@ -27,9 +30,11 @@ final class Matcher {
     private final EventWriter events;
     private final CommandResult result;
     private final Trade trade;
-    private final long[] counterpartyPositions = new long[MAX_STEP_COUNT];
+    private final long[] counterpartyPositions = new long[StepBudget.MAX_ORDER_STEPS];
     private int counterpartyCount;
     private int stepCount;
+    /** The voided and expired orders that the order removed. Before rules version 3 they are steps. */
+    private int lapsedCount;
 
     Matcher(
             ExchangeState state,
@@ -37,7 +42,10 @@ final class Matcher {
             Ledger ledger,
             OrderRemover remover,
             EventWriter events,
-            CommandResult result) {
+            CommandResult result,
+            StepBudget budget) {
+        this.state = state;
+        this.budget = budget;
         global = state.global;
         trade = new Trade();
         this.margin = margin;
@@ -49,7 +57,7 @@ final class Matcher {
     }
 
     /**
-     * Executes a writable order that is not in the book, and returns the number of steps.
+     * Executes a writable order that is not in the book, and returns the number of steps and lapsed orders.
      *
      * @param restReason the reason of the event if the order rests
      * @param oldPriceTicks the price at which the feed still shows an amended order, or 0
@@ -58,7 +66,9 @@ final class Matcher {
         long position = openOrders.getPosition(order);
         int attributes = OrderRecord.ATTRIBUTES.get(order);
         BookSide oppositeBook = market.getBook(Sides.getOpposite(OrderRecord.unpackSide(attributes)));
+        int accountId = OrderRecord.ACCOUNT_ID.get(order);
         stepCount = 0;
+        lapsedCount = 0;
         OrderReason closeReason = oppositeBook.isReachedBy(OrderRecord.PRICE_TICKS.get(order))
                 ? takeSteps(order, market, oppositeBook)
                 : null;
@@ -72,7 +82,9 @@ final class Matcher {
             trimCounterparties(market);
             remover.trimPosition(position, market);
         }
-        return stepCount;
+        result.setWorkCount(stepCount);
+        budget.chargeOrder(accountId, stepCount + lapsedCount);
+        return stepCount + lapsedCount;
     }
 
     /** Returns how many lots a maker order can trade if its position has {@code positionLots}. */
@@ -133,13 +145,29 @@ final class Matcher {
 
     /** Returns the reason for which the order closes, or null if it has lots left and reaches no more orders. */
     private @Nullable OrderReason takeSteps(long order, Market market, BookSide oppositeBook) {
+        int stepLimit = budget.getStepLimit(OrderRecord.ACCOUNT_ID.get(order));
+        long nowMs = GlobalRecord.TIME_MS.get(global);
         do {
-            if (stepCount == MAX_STEP_COUNT) {
+            long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
+            if (openOrders.isVoidedOrExpired(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
+                if (lapsedCount < stepLimit) {
+                    lapsedCount++;
+                    remover.removeVoidedOrExpired(maker, market);
+                    continue;
+                }
+                maker = oppositeBook.getLiveOrders().findLiveOrderAfter(maker, openOrders, nowMs);
+                if (maker == Table.NO_RECORD
+                        || oppositeBook.isWorsePrice(
+                                OrderRecord.PRICE_TICKS.get(maker), OrderRecord.PRICE_TICKS.get(order))) {
+                    // The remainder cannot rest, because it would cross the lapsed orders that the feed still shows.
+                    return OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order)) ? OrderReason.MATCH_LIMIT : null;
+                }
+            }
+            if (stepCount == stepLimit) {
                 return OrderReason.MATCH_LIMIT;
             }
             stepCount++;
-            OrderReason stopReason =
-                    takeStep(order, oppositeBook.findFirstOrder(oppositeBook.getBestLevelId()), market);
+            OrderReason stopReason = takeStep(order, maker, market);
             if (stopReason != null) {
                 return stopReason;
             }

@@ -134,7 +134,7 @@ final class OrderCommands {
             return ResultCode.INVALID_TRIGGER;
         }
         Market market = markets.getMarket(OrderRecord.MARKET_ID.get(order));
-        if (market.hasMode(MarketMode.CANCEL_ONLY) || market.hasMode(MarketMode.HALTED)) {
+        if (!market.hasMode(MarketMode.OPEN) && !market.hasMode(MarketMode.POST_ONLY)) {
             return ResultCode.MARKET_MODE;
         }
         long quantityLots = WireFields.AMEND_QUANTITY_LOTS.get(message);
@@ -240,6 +240,10 @@ final class OrderCommands {
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {
+            ResultCode code = entryChecks.checkUntriggered(accountId, position);
+            if (code != ResultCode.OK) {
+                return code;
+            }
             long order = createOrder(message, position, market, clientOrderId);
             openOrders.openOrder(order, market, OrderRecord.STATUS_UNTRIGGERED);
             events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, OrderReason.PLACED);

@@ -3,7 +3,6 @@ package com.lucerna.exchange.engine.trading;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.state.AccountRecord;
-import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -118,7 +117,7 @@ final class OrderRemover {
         long lastOrder = openOrders.findFirstReduceOnly(position, side);
         for (long order = lastOrder; order != NO_RECORD; order = openOrders.findNextReduceOnly(order)) {
             excessLots += OrderRecord.getRemainingLots(order);
-            lastOrder = isLaterInBook(order, lastOrder, market.getBook(side)) ? order : lastOrder;
+            lastOrder = market.getBook(side).isLaterOrder(order, lastOrder) ? order : lastOrder;
         }
         if (excessLots >= OrderRecord.getRemainingLots(lastOrder)) {
             result.refreshOrder(lastOrder, OrderRecord.STATUS_CANCELLED);
@@ -130,13 +129,5 @@ final class OrderRemover {
             result.refreshOrder(lastOrder, OrderRecord.STATUS_OPEN);
         }
         return false;
-    }
-
-    private static boolean isLaterInBook(long order, long otherOrder, BookSide book) {
-        int priceTicks = OrderRecord.PRICE_TICKS.get(order);
-        int otherPriceTicks = OrderRecord.PRICE_TICKS.get(otherOrder);
-        return priceTicks == otherPriceTicks
-                ? OrderRecord.PRIORITY.get(order) > OrderRecord.PRIORITY.get(otherOrder)
-                : book.isWorsePrice(priceTicks, otherPriceTicks);
     }
 }

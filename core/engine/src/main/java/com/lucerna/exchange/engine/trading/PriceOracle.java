@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -16,13 +17,17 @@ import java.util.Arrays;
 final class PriceOracle {
     private static final int MILLITICKS_PER_TICK = 1_000;
     private static final int BASIS_SMOOTHING_DIVISOR = 8;
+    /** Traders control the basis, so its whole range must be well within the maintenance margin. */
+    private static final int MARGIN_PER_MAX_BASIS = 10;
 
     private final ExchangeState state;
     private final Funding funding;
+    private final GainHold hold;
     private final EventWriter events;
     private final int[] freshPrices = new int[EngineLimits.MAX_PRICE_SOURCES];
 
-    PriceOracle(ExchangeState state, Funding funding, EventWriter events) {
+    PriceOracle(ExchangeState state, Funding funding, GainHold hold, EventWriter events) {
+        this.hold = hold;
         this.state = state;
         this.funding = funding;
         this.events = events;
@@ -38,9 +43,11 @@ final class PriceOracle {
         while (prices.hasNext()) {
             Market market = state.markets.findMarket(prices.next().marketId());
             if (market != null && market.isValidPrice(prices.priceTicks())) {
-                market.prepareWrite();
-                storeSource(market.record, keyId, (int) prices.priceTicks());
-                updatePrices(market);
+                if (!market.isRetired()) {
+                    market.prepareWrite();
+                    storeSource(market.record, keyId, (int) prices.priceTicks());
+                    updatePrices(market);
+                }
                 acceptedCount++;
             } else if (code == ResultCode.OK) {
                 code = market == null ? ResultCode.UNKNOWN_MARKET : ResultCode.INVALID_PRICE;
@@ -48,6 +55,28 @@ final class PriceOracle {
         }
         result.setValue(acceptedCount);
         return code;
+    }
+
+    /** Returns whether the mark ignores the index, so that positions that cannot be liquidated neither gain nor lose. */
+    boolean isMarkFrozen(Market market) {
+        return !market.hasMode(MarketMode.OPEN)
+                && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0
+                && state.hasRules(RulesVersion.V3);
+    }
+
+    /** Moves the mark of a writable market that has reopened to its index. */
+    void unfreezeMark(Market market) {
+        moveMark(market, computeMarkTicks(market), true);
+    }
+
+    /** Sets the index and the mark of a writable market, and drops its sources and its basis. 0 means no price. */
+    void fixPrice(Market market, int priceTicks) {
+        while (MarketRecord.SOURCE_COUNT.get(market.record) > 0) {
+            removeSource(market.record, 0);
+        }
+        MarketRecord.BASIS_MILLITICKS.set(market.record, 0);
+        MarketRecord.INDEX_PRICE_TICKS.set(market.record, priceTicks);
+        moveMark(market, priceTicks, true);
     }
 
     void dropSources(int keyId) {
@@ -92,19 +121,44 @@ final class PriceOracle {
         boolean wasFresh = market.hasFreshIndex(nowMs);
         MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
-        long maxBasisTicks = Arithmetic.scalePpmDown(indexTicks, MarketRecord.MAX_BASIS_PPM.get(record));
+        long maxBasisTicks = computeMaxBasisTicks(market);
         if (market.hasMode(MarketMode.OPEN) && nowMs / 1000 > MarketRecord.LAST_SAMPLE_SECOND.get(record)) {
             MarketRecord.LAST_SAMPLE_SECOND.set(record, nowMs / 1000);
             sampleBasis(market, indexTicks, maxBasisTicks);
             funding.samplePremium(market, indexTicks);
         }
-        long basisTicks = MarketRecord.BASIS_MILLITICKS.get(record) / MILLITICKS_PER_TICK;
-        int markTicks = market.clampPrice(indexTicks + Math.clamp(basisTicks, -maxBasisTicks, maxBasisTicks));
+        int markTicks = isMarkFrozen(market) ? market.getMarkTicks() : computeMarkTicks(market);
         if (markTicks != market.getMarkTicks() || !wasFresh) {
             state.requestRiskScan();
         }
-        state.markets.setMarkTicks(market, markTicks);
+        moveMark(market, markTicks, !wasFresh);
         events.emitPriceEvent(market);
+    }
+
+    /** After a pause of liquidations any move can create a deficit, because accounts may be under their margin already. */
+    private void moveMark(Market market, int markTicks, boolean isAfterPause) {
+        hold.recordMove(market, (markTicks - market.getMarkTicks()) * Arithmetic.BILLION);
+        if (isAfterPause
+                && markTicks != market.getMarkTicks()
+                && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
+            hold.holdForNextScan();
+        }
+        state.markets.setMarkTicks(market, markTicks);
+    }
+
+    private int computeMarkTicks(Market market) {
+        long maxBasisTicks = computeMaxBasisTicks(market);
+        long basisTicks = MarketRecord.BASIS_MILLITICKS.get(market.record) / MILLITICKS_PER_TICK;
+        return market.clampPrice(MarketRecord.INDEX_PRICE_TICKS.get(market.record)
+                + Math.clamp(basisTicks, -maxBasisTicks, maxBasisTicks));
+    }
+
+    private long computeMaxBasisTicks(Market market) {
+        int maxBasisPpm = MarketRecord.MAX_BASIS_PPM.get(market.record);
+        if (state.hasRules(RulesVersion.V3)) {
+            maxBasisPpm = Math.min(maxBasisPpm, market.getMinMarginPpm() / MARGIN_PER_MAX_BASIS);
+        }
+        return Arithmetic.scalePpmDown(MarketRecord.INDEX_PRICE_TICKS.get(market.record), maxBasisPpm);
     }
 
     private static void sampleBasis(Market market, long indexTicks, long maxBasisTicks) {

@@ -85,7 +85,7 @@ final class RequestSequencer {
             ResultRecord.TIME_MS.set(record, state.hasRules(RulesVersion.V3) ? state.getNowMs() : 0);
             result.beginCommand(record);
             result.endCommand(isExpired ? ResultCode.EXPIRED : dispatcher.executeCommand(session, command));
-            events.emitResult(shardId, WireFields.SESSION_ID.get(frame), connectionId, record);
+            events.emitResult(shardId, WireFields.SESSION_ID.get(frame), connectionId, record, result.getWorkCount());
         }
     }
 
@@ -117,7 +117,8 @@ final class RequestSequencer {
     private void answerResend(long frame, long session, long sequence, int shardId) {
         long record = results.findResult(session, sequence);
         if (record != NO_RECORD) {
-            events.emitResult(shardId, WireFields.SESSION_ID.get(frame), WireFields.CONNECTION_ID.get(frame), record);
+            events.emitResult(
+                    shardId, WireFields.SESSION_ID.get(frame), WireFields.CONNECTION_ID.get(frame), record, 0);
             return;
         }
         boolean isDiscarded = sequence <= SessionRecord.CONFIRMED_SEQUENCE.get(session);

@@ -1,5 +1,13 @@
 package com.lucerna.exchange.engine.trading;
 
+import static com.lucerna.exchange.engine.state.ScanPhases.COLLECTING;
+import static com.lucerna.exchange.engine.state.ScanPhases.IDLE;
+import static com.lucerna.exchange.engine.state.ScanPhases.MEASURING;
+import static com.lucerna.exchange.engine.state.ScanPhases.RANKING;
+import static com.lucerna.exchange.engine.state.ScanPhases.SCANNING;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -10,14 +18,18 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 
-/** Walks the accounts in bounded slices: settles funding, liquidates, and ranks positions for deleveraging. */
+/** Walks the accounts in bounded slices: settles, liquidates, ranks positions for deleveraging and cuts gains. */
 final class RiskScan {
-    private static final int IDLE = 0;
-    private static final int SCANNING = 1;
-    private static final int RANKING = 2;
     private static final int FIRST_ACCOUNT_ID = 2;
-    private static final int SLICE_BUDGET = 2_048;
+
+    /** Keeps a routine scan out of the latency of orders. */
+    private static final int ROUTINE_SLICE_BUDGET = 256;
+
+    /** Applies during a gain hold, when accounts may await liquidation. */
+    private static final int URGENT_SLICE_BUDGET = 2_048;
+
     private static final int SETTLE_COST = 4;
     private static final int RANK_COST = 3;
     private static final int ORDER_COST = 12;
@@ -31,10 +43,23 @@ final class RiskScan {
     private final Ledger ledger;
     private final OrderRemover remover;
     private final Liquidator liquidator;
+    private final GainHold hold;
+    private final Haircut haircut;
+    private final MarketModes modes;
     private final ScanPrefetcher prefetcher;
     private int budget;
 
-    RiskScan(ExchangeState state, MarginCalculator margin, Ledger ledger, OrderRemover remover, Liquidator liquidator) {
+    RiskScan(
+            ExchangeState state,
+            MarginCalculator margin,
+            Ledger ledger,
+            OrderRemover remover,
+            Liquidator liquidator,
+            GainHold hold,
+            MarketModes modes) {
+        this.hold = hold;
+        this.modes = modes;
+        haircut = new Haircut(state, margin, hold, ledger);
         this.state = state;
         this.margin = margin;
         this.ledger = ledger;
@@ -50,56 +75,88 @@ final class RiskScan {
     }
 
     void runSlice() {
-        for (budget = SLICE_BUDGET; budget > 0 && hasWork(); ) {
+        budget = hold.isActive() || !state.hasRules(RulesVersion.V3) ? URGENT_SLICE_BUDGET : ROUTINE_SLICE_BUDGET;
+        while (budget > 0 && hasWork()) {
             int phase = GlobalRecord.SCAN_PHASE.get(global);
             int accountId = GlobalRecord.SCAN_CURSOR.get(global);
             if (phase == IDLE || accountId > accounts.getMaxAccountId()) {
                 endPhase(phase);
                 continue;
             }
-            prefetcher.prefetchFrom(accountId, phase == RANKING);
-            long account = accounts.getAccount(accountId);
-            // An id without an account has a zero record, for which both phases cost 1 and do nothing.
-            int positionCount = AccountRecord.POSITION_COUNT.get(account);
-            budget -= 1 + positionCount * (phase == RANKING ? RANK_COST : 1);
-            if (phase == RANKING) {
-                rankPositions(account);
+            if (state.hasRules(RulesVersion.V3)) {
+                accountId = accounts.findAccountIdFrom(accountId);
+                GlobalRecord.SCAN_CURSOR.set(global, accountId);
             }
-            if (phase == RANKING || visitAccount(account, positionCount)) {
+            prefetcher.prefetchFrom(accountId, phase != SCANNING);
+            long account = accounts.getAccount(accountId);
+            // Under rules version 2 an unused id is visited too. Its zero record costs 1 and has no effect.
+            int positionCount = AccountRecord.POSITION_COUNT.get(account);
+            budget -= 1 + positionCount * (phase == SCANNING ? 1 : RANK_COST);
+            switch (phase) {
+                case RANKING -> rankPositions(account);
+                case MEASURING -> haircut.measureGain(account);
+                case COLLECTING -> haircut.collectShare(account);
+                default -> {}
+            }
+            if (phase != SCANNING || visitAccount(account, positionCount)) {
                 GlobalRecord.SCAN_CURSOR.set(global, accountId + 1);
             }
         }
     }
 
     private void endPhase(int phase) {
-        int nextPhase = phase == SCANNING ? IDLE : SCANNING;
-        if (phase == SCANNING) {
-            state.markets.discardDeleveragingQueues();
-            GlobalRecord.RANKING_NUMBER.add(global, 1);
-        } else {
-            GlobalRecord.IS_SCAN_REQUESTED.set(global, 0);
-        }
+        int nextPhase = switch (phase) {
+            case SCANNING -> endScanning();
+            case MEASURING -> haircut.hasGains() || haircut.collectFromFees() ? COLLECTING : IDLE;
+            default -> beginScanning();
+        };
+        GlobalRecord.SCAN_PHASE.set(global, nextPhase);
+        GlobalRecord.SCAN_CURSOR.set(global, nextPhase == IDLE ? 0 : FIRST_ACCOUNT_ID);
+    }
+
+    private int beginScanning() {
+        GlobalRecord.IS_SCAN_REQUESTED.set(global, 0);
         for (Market market : state.markets.getListedMarkets()) {
-            if (MarketRecord.REQUESTED_QUEUES.get(market.record) == 0) {
-                continue;
-            }
-            if (phase == SCANNING) {
-                nextPhase = RANKING;
-            } else {
+            if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
                 market.prepareWrite();
                 MarketRecord.REQUESTED_QUEUES.set(market.record, 0);
             }
         }
-        GlobalRecord.SCAN_PHASE.set(global, nextPhase);
-        GlobalRecord.SCAN_CURSOR.set(global, nextPhase == IDLE ? 0 : FIRST_ACCOUNT_ID);
+        hold.beginScan();
+        return SCANNING;
+    }
+
+    /** Returns the next phase. */
+    private int endScanning() {
+        state.markets.discardDeleveragingQueues();
+        GlobalRecord.RANKING_NUMBER.add(global, 1);
+        haircut.endScan();
+        modes.delistSettledMarkets();
+        for (Market market : state.markets.getListedMarkets()) {
+            if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
+                return RANKING;
+            }
+        }
+        if (haircut.getShortfall() > 0) {
+            hold.holdForThisScan();
+            return MEASURING;
+        }
+        hold.confirmSolvency();
+        return IDLE;
     }
 
     /** Returns whether the cursor advances. */
     private boolean visitAccount(long account, int positionCount) {
         if (positionCount == 0) {
             ledger.payInsurance(account, 0, -AccountRecord.CASH.get(account));
+            haircut.recordEquity(AccountRecord.CASH.get(account));
         } else if (AccountRecord.SETTLED_FUNDING_VERSION.get(account) != state.markets.getFundingVersion()) {
             settleFunding(account);
+        }
+        long settledPosition =
+                state.markets.getSettlingMarkets().length == 0 ? Table.NO_RECORD : leaveSettlingMarkets(account);
+        if (settledPosition != Table.NO_RECORD) {
+            return chargeOrder(liquidator.settlePosition(settledPosition));
         }
         if (positionCount == 0 || margin.meetsMaintenanceMargin(account)) {
             if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
@@ -108,7 +165,34 @@ final class RiskScan {
             }
             return true;
         }
-        return !areAllMarketsLive(account) || !liquidateAccount(account);
+        long position = liquidator.findLiquidatablePosition(account);
+        if (position != Table.NO_RECORD) {
+            beginLiquidation(account);
+            if (!chargeOrder(liquidator.liquidatePosition(position))) {
+                return false;
+            }
+        }
+        haircut.recordEquity(margin.equity);
+        return true;
+    }
+
+    /** Voids the account's orders in the settling markets, and returns its first position there, or no record. */
+    private long leaveSettlingMarkets(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        remover.voidOrders(accountId, state.markets.getSettlingMarkets(), SideFilter.BOTH, OrderReason.DELISTING);
+        for (Market market : state.markets.getSettlingMarkets()) {
+            long position = accounts.getPosition(accountId, market.id);
+            if (PositionRecord.LOTS.get(position) != 0) {
+                return position;
+            }
+        }
+        return Table.NO_RECORD;
+    }
+
+    /** Takes the cost of an order from the budget, and returns whether the order was blocked. */
+    private boolean chargeOrder(int stepCount) {
+        budget -= ORDER_COST + STEP_COST * stepCount;
+        return stepCount == 0;
     }
 
     private void settleFunding(long account) {
@@ -123,18 +207,9 @@ final class RiskScan {
         AccountRecord.SETTLED_FUNDING_VERSION.set(account, state.markets.getFundingVersion());
     }
 
-    private boolean areAllMarketsLive(long account) {
-        for (int marketId = 0;
-                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
-            if (!state.markets.getMarket(marketId).isLive(state.getNowMs())) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Sends one liquidation order for the account that was evaluated last, and returns false if it was blocked. */
-    private boolean liquidateAccount(long account) {
+    /** The account must be the one that was evaluated last. */
+    private void beginLiquidation(long account) {
+        hold.holdForThisScan();
         if (AccountRecord.IS_LIQUIDATING.get(account) == 0) {
             accounts.table.prepareWrite(account);
             AccountRecord.IS_LIQUIDATING.set(account, 1);
@@ -142,9 +217,6 @@ final class RiskScan {
             GlobalRecord.LIQUIDATION_COUNT.add(global, 1);
             GlobalRecord.BANKRUPTCY_COUNT.add(global, margin.equity < 0 ? 1 : 0);
         }
-        int stepCount = liquidator.sendOrder(account);
-        budget -= ORDER_COST + STEP_COST * stepCount;
-        return stepCount > 0;
     }
 
     private void rankPositions(long account) {

@@ -2,8 +2,10 @@ package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -20,11 +22,14 @@ final class Triggers {
     private final EntryChecks entryChecks;
     private final Matcher matcher;
     private final OrderRemover remover;
+    private final CommandResult result;
     private final OrderRequest request = new OrderRequest();
     /** False only if no order is due. It spares most batches a pass over the markets. */
     private boolean mayHaveDueOrders = true;
 
-    Triggers(ExchangeState state, EntryChecks entryChecks, Matcher matcher, OrderRemover remover) {
+    Triggers(
+            ExchangeState state, EntryChecks entryChecks, Matcher matcher, OrderRemover remover, CommandResult result) {
+        this.result = result;
         this.state = state;
         this.entryChecks = entryChecks;
         this.matcher = matcher;
@@ -37,30 +42,36 @@ final class Triggers {
     }
 
     boolean hasDueOrders() {
-        if (mayHaveDueOrders) {
-            for (Market market : state.markets.getListedMarkets()) {
-                if (findDueOrder(market) != NO_RECORD) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return mayHaveDueOrders && findNextDueOrder() != NO_RECORD;
     }
 
     void fireDueOrders() {
-        if (!mayHaveDueOrders) {
-            return;
-        }
-        int budget = SLICE_BUDGET;
-        for (Market market : state.markets.getListedMarkets()) {
-            for (long order; (order = findDueOrder(market)) != NO_RECORD; ) {
-                if (budget <= 0) {
-                    return;
-                }
-                budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
+        for (int budget = SLICE_BUDGET; budget > 0 && mayHaveDueOrders; ) {
+            long order = findNextDueOrder();
+            if (order == NO_RECORD) {
+                mayHaveDueOrders = false;
+                return;
             }
+            Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
+            if (state.hasRules(RulesVersion.V3)) {
+                GlobalRecord.TRIGGER_CURSOR.set(state.global, market.id);
+            }
+            budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
         }
-        mayHaveDueOrders = false;
+    }
+
+    /** Searches the markets in a cycle that starts after the cursor, so that they take turns. */
+    private long findNextDueOrder() {
+        int cursor = GlobalRecord.TRIGGER_CURSOR.get(state.global);
+        long firstOrder = NO_RECORD;
+        for (Market market : state.markets.getListedMarkets()) {
+            long order = findDueOrder(market);
+            if (order != NO_RECORD && market.id > cursor) {
+                return order;
+            }
+            firstOrder = firstOrder == NO_RECORD ? order : firstOrder;
+        }
+        return firstOrder;
     }
 
     private long findDueOrder(Market market) {
@@ -88,9 +99,10 @@ final class Triggers {
                 OrderRecord.PRICE_TICKS.get(order),
                 OrderRecord.QUANTITY_LOTS.get(order),
                 0);
+        result.setWorkCount(0);
         if (entryChecks.checkEntry(request, state.openOrders.getPosition(order), market) != ResultCode.OK) {
             remover.removeOrder(order, market, OrderReason.TRIGGER_REJECTED);
-            return 0;
+            return state.hasRules(RulesVersion.V3) ? result.getWorkCount() : 0;
         }
         state.openOrders.releaseTrigger(order, market);
         OrderRecord.PRICE_TICKS.set(order, request.priceTicks);

@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
+import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.WithdrawEncoder;
 import java.util.Map;
@@ -102,5 +103,10 @@ public final class Commands {
         return EncodedMessage.encodeMessage(
                 new SettleFundingEncoder(),
                 command -> command.marketId(marketId).ratePpb(ratePpb));
+    }
+
+    public static EncodedMessage encodeSettleMarket(int marketId, long priceTicks) {
+        return EncodedMessage.encodeMessage(
+                new SettleMarketEncoder(), command -> command.marketId(marketId).priceTicks(priceTicks));
     }
 }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Drives an executor that was created from {@link TestGenesis}, one batch a call, and keeps its outputs. */
@@ -105,6 +107,14 @@ public final class ExchangeDriver implements AutoCloseable {
                 .toArray(EncodedMessage[]::new));
         Output.selectMessages(batchOutputs, LoginOutputDecoder.class)
                 .forEach(login -> logins.put(login.accountId(), login));
+    }
+
+    /** Creates empty accounts with ids from {@code firstAccountId}, which make a risk scan take more batches. */
+    public void createIdleAccounts(int firstAccountId, int accountCount) {
+        IntStream.range(firstAccountId, firstAccountId + accountCount)
+                .mapToObj(id -> Commands.encodeSetAccount(id, 0, 0))
+                .gather(Gatherers.windowFixed(2500))
+                .forEach(commands -> administerExchange(commands.toArray(EncodedMessage[]::new)));
     }
 
     public void depositCash(int accountId, long amount) {

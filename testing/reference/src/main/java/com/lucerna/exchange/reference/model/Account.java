@@ -108,10 +108,8 @@ final class Account {
         return Arithmetic.sumExact(cash, -computeOwedFunding(), unrealizedPnl);
     }
 
-    long computeWithdrawable() {
-        long reserve = Math.max(computeInitialMargin(), Math.ceilDiv(computeGrossNotional(), 10));
-        long equity = computeEquity();
-        return equity <= reserve ? 0 : Math.max(0, Math.min(cash - computeOwedFunding(), equity - reserve));
+    long computeNonLiveNotional(long nowMs) {
+        return sumOverPositions(position -> position.market.isLive(nowMs) ? 0 : position.computeNotional());
     }
 
     private long sumOverPositions(ToLongFunction<Position> term) {

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
@@ -19,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketModeDecoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
+import com.lucerna.exchange.protocol.sbe.SettleMarketDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.math.BigInteger;
@@ -81,10 +83,24 @@ final class Administration {
             case RevokeKeyDecoder command -> revokeKey(senderKeyId, command.keyId());
             case SetMarketDecoder command -> setMarket(MarketParameters.decodeCommand(command));
             case SetMarketModeDecoder command -> {
-                for (Market market : state.selectMarkets(command.marketId())) {
-                    market.mode = command.mode();
-                    events.emitPriceEvent(market);
-                }
+                List<Market> markets = state.selectMarkets(command.marketId());
+                require(
+                        command.mode() != MarketMode.SETTLING && command.mode() != MarketMode.DELISTED,
+                        ResultCode.INVALID_PARAMETER);
+                require(
+                        command.marketId() == 0 || markets.getFirst().mode != MarketMode.SETTLING,
+                        ResultCode.MARKET_MODE);
+                markets.stream()
+                        .filter(market -> command.marketId() != 0 || !market.isRetired())
+                        .forEach(market -> pricing.changeMode(market, command.mode()));
+                state.isScanRequested = true;
+            }
+            case SettleMarketDecoder command -> {
+                Market market = state.getMarket(command.marketId());
+                require(!market.isRetired(), ResultCode.MARKET_MODE);
+                require(market.isValidPrice(command.priceTicks()), ResultCode.INVALID_PRICE);
+                pricing.fixPrice(market, command.priceTicks());
+                pricing.changeMode(market, MarketMode.SETTLING);
                 state.isScanRequested = true;
             }
             case SettleFundingDecoder command -> {

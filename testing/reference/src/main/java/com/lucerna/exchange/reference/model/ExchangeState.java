@@ -39,6 +39,8 @@ final class ExchangeState {
     final Account fund = ensureAccount(Limits.INSURANCE_ACCOUNT_ID);
     final Account feeAccount = ensureAccount(Limits.FEE_ACCOUNT_ID);
 
+    final Solvency solvency = new Solvency(this);
+
     long position;
     long nowMs;
     long outageMs;
@@ -56,6 +58,13 @@ final class ExchangeState {
     long deleverageCount;
     boolean areWithdrawalsPaused;
     boolean isScanRequested;
+    int triggerCursor;
+
+    /** The steps of the long orders of this batch, by account id. */
+    final Map<Integer, Integer> chargedSteps = new TreeMap<>();
+
+    /** The steps of the present command. */
+    int workCount;
 
     Account ensureAccount(int accountId) {
         return accounts.computeIfAbsent(accountId, Account::new);
@@ -88,6 +97,7 @@ final class ExchangeState {
 
     long computeOpenInterestLots(Market market) {
         return accounts.values().stream()
+                .filter(account -> account.positions.containsKey(market.id))
                 .mapToLong(account -> Math.max(0, account.getPosition(market).lots))
                 .sum();
     }

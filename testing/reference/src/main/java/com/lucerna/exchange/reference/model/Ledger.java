@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BalanceReason;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
@@ -37,7 +38,7 @@ final class Ledger {
                 : state.fund;
         state.depositedTotal += amount;
         account.depositedTotal += amount;
-        state.isScanRequested |= account.isLiquidating;
+        state.isScanRequested |= account.isLiquidating || state.solvency.isHolding;
         changeBalance(account, 0, BalanceReason.DEPOSIT, amount);
     }
 
@@ -49,7 +50,10 @@ final class Ledger {
                 account.getNonzeroPositions().stream().noneMatch(position -> position.market.mode == MarketMode.HALTED),
                 ResultCode.MARKET_MODE);
         require(
-                amount <= Math.min(account.computeWithdrawable(), state.depositedTotal - state.withdrawnTotal),
+                amount
+                        <= Math.min(
+                                state.solvency.computeWithdrawable(account),
+                                state.depositedTotal - state.withdrawnTotal),
                 ResultCode.INSUFFICIENT_FUNDS);
         state.withdrawnTotal += amount;
         account.withdrawnTotal += amount;
@@ -63,7 +67,11 @@ final class Ledger {
         market.fundingDust += multiply(payment, Arithmetic.BILLION)
                 .subtract(position.computeExactFunding())
                 .longValueExact();
-        state.fund.addCash(market.fundingDust / Arithmetic.BILLION);
+        if (state.hasRules(RulesVersion.V3)) {
+            changeBalance(state.fund, market.id, BalanceReason.FUNDING, market.fundingDust / Arithmetic.BILLION);
+        } else {
+            state.fund.addCash(market.fundingDust / Arithmetic.BILLION);
+        }
         market.fundingDust %= Arithmetic.BILLION;
         position.fundingIndex = market.fundingIndex;
         changeBalance(account, market.id, BalanceReason.FUNDING, -payment);
@@ -79,6 +87,7 @@ final class Ledger {
         if (Long.signum(position.lots) != Long.signum(previousLots)) {
             fill.market().getDeleverageQueue(previousSide).remove(account.id);
         }
+        state.solvency.recordFill(fill);
         account.addCash(realizedPnl - fill.fee());
         (fill.kind() == FillKind.LIQUIDATION ? state.fund : state.feeAccount).addCash(fill.fee());
         events.emitFillEvent(fill, realizedPnl);
@@ -88,7 +97,13 @@ final class Ledger {
     void payInsurance(Account account, int marketId, long maxAmount) {
         long amount = Math.max(0, Math.min(Math.min(maxAmount, state.fund.cash), -account.computeEquity()));
         state.fund.addCash(-amount);
+        state.solvency.addGain(account, state.solvency.isHolding ? amount : 0);
         changeBalance(account, marketId, BalanceReason.INSURANCE, amount);
+    }
+
+    void chargeHaircut(Account account, long amount) {
+        state.fund.addCash(amount);
+        changeBalance(account, 0, BalanceReason.HAIRCUT, -amount);
     }
 
     private void changeBalance(Account account, int marketId, BalanceReason reason, long amount) {

@@ -1,19 +1,25 @@
 package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Arithmetic.divideCeil;
+import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Runs one liquidation order, in the book or against the deleveraging queue. */
 final class Liquidation {
     private static final int MAX_STEPS = 64;
+
+    private record Prices(long bankruptcyTicks, long lossLimitTicks, long deleveragingTicks) {}
 
     private final ExchangeState state;
     private final EventWriter events;
@@ -29,12 +35,64 @@ final class Liquidation {
         this.matching = matching;
     }
 
+    /** Returns the largest position that can be liquidated now. */
+    Optional<Position> selectPosition(Account account) {
+        List<Position> livePositions = account.getNonzeroPositions().stream()
+                .filter(position -> position.market.isLive(state.nowMs))
+                .toList();
+        return livePositions.stream()
+                .max(Comparator.comparingLong(Position::computeNotional)
+                        .thenComparingInt(candidate -> -candidate.market.id))
+                .filter(_ -> state.hasRules(RulesVersion.V3)
+                        || livePositions.size() == account.getNonzeroPositions().size());
+    }
+
     /** Returns the number of steps, which is 0 only if the order is blocked. */
-    int runLiquidationOrder(Account account) {
-        Position position = Collections.max(
-                account.getNonzeroPositions(),
-                Comparator.comparingLong(Position::computeNotional)
-                        .thenComparingInt(candidate -> -candidate.market.id));
+    int runLiquidationOrder(Account account, Position position) {
+        Market market = position.market;
+        Prices prices = state.hasRules(RulesVersion.V3)
+                ? computePrices(account, position)
+                : computeVersion2Prices(account, position);
+        var order = new Order(account, market, Arithmetic.getOpposite(position.getSide()));
+        long slippageLimitTicks = market.computeEdgePrice(order.side, market.parameters.liquidationSlippagePpm);
+        order.priceTicks = position.lots > 0
+                ? Math.max(prices.lossLimitTicks(), slippageLimitTicks)
+                : Math.min(prices.lossLimitTicks(), slippageLimitTicks);
+        boolean isInBook =
+                market.findReachedOrders(order.side, order.priceTicks).findAny().isPresent();
+        if (!isInBook) {
+            order.priceTicks = prices.deleveragingTicks();
+        }
+        return runSteps(order, isInBook, prices.bankruptcyTicks());
+    }
+
+    int runSettlementOrder(Account account, Position position) {
+        var order = new Order(account, position.market, Arithmetic.getOpposite(position.getSide()));
+        order.priceTicks = position.market.markTicks;
+        return runSteps(order, false, order.priceTicks);
+    }
+
+    private Prices computePrices(Account account, Position position) {
+        Market market = position.market;
+        int sign = Long.signum(position.lots);
+        long equity = account.computeEquity();
+        long tickValue = market.computeNotional(1, Math.abs(position.lots));
+        long share = divideFloor(
+                        multiply(Math.abs(equity), market.computeMargin(position.computeNotional()) / 2),
+                        Math.max(1, account.computeMaintenanceMargin()))
+                .longValueExact();
+        if (equity >= 0) {
+            long bankruptcyTicks = market.offsetPrice(market.markTicks, multiply(-sign, share / tickValue));
+            return new Prices(bankruptcyTicks, bankruptcyTicks, market.markTicks);
+        }
+        long allowance = Math.min(share, Math.max(0, state.fund.cash + equity));
+        return new Prices(
+                market.offsetPrice(market.markTicks, multiply(sign, Math.ceilDiv(share, tickValue))),
+                market.offsetPrice(market.markTicks, multiply(-sign, allowance / tickValue)),
+                market.markTicks);
+    }
+
+    private Prices computeVersion2Prices(Account account, Position position) {
         Market market = position.market;
         int sign = Long.signum(position.lots);
         long equity = account.computeEquity();
@@ -44,24 +102,20 @@ final class Liquidation {
         long bankruptcyTicks = market.offsetPrice(market.markTicks, deficitTicks.multiply(BigInteger.valueOf(sign)));
         long lossLimitTicks = market.offsetPrice(
                 bankruptcyTicks, multiply(-sign, Math.addExact(Math.max(0, equity), state.fund.cash) / tickValue));
+        boolean isFundSufficient =
+                state.fund.cash >= Math.multiplyExact(Math.abs(bankruptcyTicks - market.markTicks), tickValue);
+        return new Prices(bankruptcyTicks, lossLimitTicks, isFundSufficient ? market.markTicks : bankruptcyTicks);
+    }
 
-        var order = new Order(account, market, Arithmetic.getOpposite(position.getSide()));
-        long slippageLimitTicks = market.computeEdgePrice(order.side, market.parameters.liquidationSlippagePpm);
-        order.priceTicks =
-                sign > 0 ? Math.max(lossLimitTicks, slippageLimitTicks) : Math.min(lossLimitTicks, slippageLimitTicks);
-        boolean isInBook =
-                market.findReachedOrders(order.side, order.priceTicks).findAny().isPresent();
-        if (!isInBook) {
-            boolean isFundSufficient =
-                    state.fund.cash >= Math.multiplyExact(Math.abs(bankruptcyTicks - market.markTicks), tickValue);
-            order.priceTicks = isFundSufficient ? market.markTicks : bankruptcyTicks;
-        }
-
+    private int runSteps(Order order, boolean isInBook, long bankruptcyTicks) {
+        Account account = order.account;
+        Market market = order.market;
+        Position position = account.getPosition(market);
         List<Account> counterparties = new ArrayList<>();
         int stepCount = 0;
         while (stepCount < MAX_STEPS
                 && position.lots != 0
-                && account.computeEquity() < account.computeMaintenanceMargin()
+                && (market.mode == MarketMode.SETTLING || account.computeEquity() < account.computeMaintenanceMargin())
                 && (isInBook
                         ? stepInBook(order, bankruptcyTicks, counterparties)
                         : stepInQueue(order, bankruptcyTicks, counterparties))) {
@@ -102,6 +156,10 @@ final class Liquidation {
                 .computeEquity();
         long penalty =
                 state.fund.cash > ExchangeState.BALANCE_LIMIT ? 0 : Math.min(fullPenalty, Math.max(0, equityAfterFill));
+        if (state.hasRules(RulesVersion.V3)) {
+            long surplusTicks = Arithmetic.getSign(order.side) * (bankruptcyTicks - maker.priceTicks);
+            penalty = Math.min(penalty, Math.max(0, market.computeNotional(surplusTicks, step.lots())));
+        }
         var fill = new EventWriter.Fill(
                 account, market, order.side, FillKind.LIQUIDATION, 0, maker.priceTicks, step.lots(), penalty);
         matching.executeTrade(maker, fill);
@@ -126,7 +184,7 @@ final class Liquidation {
         var fill = new EventWriter.Fill(
                 order.account, market, order.side, FillKind.DELEVERAGE, 0, order.priceTicks, lots, 0);
         state.fillCount++;
-        state.deleverageCount++;
+        state.deleverageCount += market.mode == MarketMode.SETTLING ? 0 : 1;
         state.isScanRequested = true;
         events.emitTradeEvent(fill, 0, 0);
         ledger.applyFill(new EventWriter.Fill(

@@ -44,6 +44,8 @@ final class Market {
     long fundingRatePpb;
     long fundingDust;
     long nextFundingTimeMs;
+    long drift;
+    long scanDrift;
 
     private final NavigableSet<Order> bids = new TreeSet<>(getMatchingOrder(Side.BUY));
     private final NavigableSet<Order> asks = new TreeSet<>(getMatchingOrder(Side.SELL));
@@ -129,5 +131,13 @@ final class Market {
 
     boolean isAcceptingOrders() {
         return mode == MarketMode.OPEN || mode == MarketMode.POST_ONLY;
+    }
+
+    boolean isRetired() {
+        return mode == MarketMode.SETTLING || mode == MarketMode.DELISTED;
+    }
+
+    int getMinMarginPpm() {
+        return parameters.tiers.getFirst().initialMarginPpm();
     }
 }

@@ -1,5 +1,8 @@
 package com.lucerna.exchange.reference.model;
 
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Executes orders against the book, step by step. */
 final class Matching {
     private static final int MAX_STEPS = 512;
+    private static final int FREE_STEPS = 16;
+    private static final int ACCOUNT_STEPS = 2048;
+    private static final int BATCH_STEPS = 16_384;
 
     /** What one step does: it removes the maker order, stops the taker, both, or trades {@code lots}. */
     record Step(
@@ -46,13 +52,30 @@ final class Matching {
         List<Account> tradedAccounts = new ArrayList<>();
         OrderReason stopReason = null;
         int stepCount = 0;
+        int lapsedCount = 0;
+        int stepLimit = computeStepLimit(order.account);
         while (stopReason == null && order.getRemainingLots() > 0) {
             Optional<Order> reachedOrder =
                     order.market.findReachedOrders(order.side, order.priceTicks).findFirst();
             if (reachedOrder.isEmpty()) {
                 break;
             }
-            if (stepCount == MAX_STEPS) {
+            if (!isStep(reachedOrder.get()) && lapsedCount < stepLimit) {
+                lapsedCount++;
+                registry.removeOrder(
+                        reachedOrder.get(),
+                        registry.findLapseReason(reachedOrder.get()).orElseThrow());
+                continue;
+            }
+            reachedOrder = order.market
+                    .findReachedOrders(order.side, order.priceTicks)
+                    .filter(this::isStep)
+                    .findFirst();
+            if (reachedOrder.isEmpty()) {
+                stopReason = order.canRest() ? OrderReason.MATCH_LIMIT : null;
+                break;
+            }
+            if (stepCount == stepLimit) {
                 stopReason = OrderReason.MATCH_LIMIT;
                 break;
             }
@@ -82,7 +105,41 @@ final class Matching {
         finishOrder(order, stopReason, restReason, listedPriceTicks);
         tradedAccounts.add(order.account);
         tradedAccounts.forEach(account -> registry.trimReduceOnlyOrders(account, order.market));
-        return stepCount;
+        state.workCount = stepCount;
+        chargeSteps(order.account, stepCount + lapsedCount);
+        return stepCount + lapsedCount;
+    }
+
+    /** Returns whether meeting {@code maker} counts as a step. */
+    private boolean isStep(Order maker) {
+        return !state.hasRules(RulesVersion.V3)
+                || registry.findLapseReason(maker).isEmpty();
+    }
+
+    private int computeStepLimit(Account account) {
+        boolean hasBudget = state.chargedSteps.getOrDefault(account.id, 0) < ACCOUNT_STEPS
+                && state.chargedSteps.values().stream().reduce(0, Integer::sum) < BATCH_STEPS;
+        return hasBudget ? MAX_STEPS : FREE_STEPS;
+    }
+
+    private void chargeSteps(Account account, int stepCount) {
+        if (state.hasRules(RulesVersion.V3) && stepCount > FREE_STEPS) {
+            state.chargedSteps.merge(account.id, stepCount, Integer::sum);
+        }
+    }
+
+    /** Returns whether the order would fill whole, and charges it for the orders within its reach if not. */
+    boolean checkFillOrKill(Order order, long priceTicks, long quantityLots) {
+        if (canFillWhole(order, priceTicks, quantityLots)) {
+            return true;
+        }
+        state.workCount = (int) order.market
+                .findReachedOrders(order.side, priceTicks)
+                .filter(this::isStep)
+                .limit(computeStepLimit(order.account))
+                .count();
+        chargeSteps(order.account, state.workCount);
+        return false;
     }
 
     private void finishOrder(
@@ -107,18 +164,20 @@ final class Matching {
     }
 
     /** Runs the steps on copies of the accounts, and returns whether they fill {@code quantityLots}. */
-    boolean canFillWhole(Order order, long priceTicks, long quantityLots) {
+    private boolean canFillWhole(Order order, long priceTicks, long quantityLots) {
         Map<Integer, Account> makerCopies = new TreeMap<>();
         Account takerCopy = order.account;
         long remainingLots = quantityLots;
         int stepCount = 0;
-        for (Order maker :
-                order.market.findReachedOrders(order.side, priceTicks).toList()) {
+        for (Order maker : order.market
+                .findReachedOrders(order.side, priceTicks)
+                .filter(this::isStep)
+                .toList()) {
             long makerLots = maker.getRemainingLots();
             while (makerLots > 0 && remainingLots > 0) {
                 Account makerCopy = makerCopies.getOrDefault(maker.account.id, maker.account);
                 Step step = planStep(order, takerCopy, remainingLots, maker, makerCopy, makerLots);
-                if (++stepCount > MAX_STEPS || step.stopReason() != null) {
+                if (++stepCount > computeStepLimit(order.account) || step.stopReason() != null) {
                     return false;
                 }
                 if (step.removeReason() != null) {
@@ -169,15 +228,25 @@ final class Matching {
         return new Step(null, null, lots);
     }
 
-    private static boolean isFillAllowed(Account account, Order order, long priceTicks, long lots, long fee) {
+    private boolean isFillAllowed(Account account, Order order, long priceTicks, long lots, long fee) {
         Market market = order.market;
         Account filled = account.simulateFill(market, order.side, priceTicks, lots, fee);
         long equity = filled.computeEquity();
         long maintenanceMargin = filled.computeMaintenanceMargin();
         if (lots <= account.getPosition(market).getReducibleLots(order.side)) {
+            long previousMargin = account.computeMaintenanceMargin();
+            boolean keepsMarginRatio = multiply(equity, previousMargin)
+                            .compareTo(multiply(Math.min(account.computeEquity(), previousMargin), maintenanceMargin))
+                    >= 0;
             return equity >= 0
+                    && (keepsMarginRatio || !state.hasRules(RulesVersion.V3))
                     && equity - maintenanceMargin
                             >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
+        }
+        if (state.hasRules(RulesVersion.V3)
+                && !market.isLive(state.nowMs)
+                && equity < filled.computeNonLiveNotional(state.nowMs)) {
+            return false;
         }
         return Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
                 && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.model;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.GroupSizeEncodingDecoder;
 import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
@@ -67,7 +69,7 @@ final class MessageValidator {
         try {
             int tailOffset = Messages.HEADER_BYTES + getBlockLength(decoder, version);
             boolean isWellFormed = tailOffset + measureTail(decoder, buffer, tailOffset) == message.getLength()
-                    && hasDefinedValues(decoder);
+                    && hasDefinedValues(decoder, rulesVersion);
             return isWellFormed ? decoder : null;
         } catch (IndexOutOfBoundsException _) {
             // The message ends inside its block or inside the header of its group or variable-length field.
@@ -125,7 +127,7 @@ final class MessageValidator {
         return group.blockLength() == blockLength ? group.encodedLength() + blockLength * group.numInGroup() : -1;
     }
 
-    private static boolean hasDefinedValues(MessageDecoderFlyweight decoder) {
+    private static boolean hasDefinedValues(MessageDecoderFlyweight decoder, int rulesVersion) {
         return switch (decoder) {
             case PlaceOrderDecoder order ->
                 (order.flags().getRaw() & ~DEFINED_ORDER_FLAGS) == 0
@@ -142,7 +144,9 @@ final class MessageValidator {
                                 order.triggerKind().value());
             case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
-            case SetMarketModeDecoder command -> areDefined(command.mode().value());
+            case SetMarketModeDecoder command ->
+                command.mode().value()
+                        <= (rulesVersion < RulesVersion.V3 ? MarketMode.HALTED : MarketMode.DELISTED).value();
             case SetWithdrawalsPausedDecoder command ->
                 areDefined(command.isPaused().value());
             case LoginInputDecoder input ->

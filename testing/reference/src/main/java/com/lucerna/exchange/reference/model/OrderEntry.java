@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ final class OrderEntry {
     private static final int MAX_OPEN_ORDERS = 1 << 28;
     private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
     private static final int MAX_RESTING_REDUCE_ONLY_ORDERS = 32;
+    private static final int MAX_UNTRIGGERED_ORDERS = 1024;
     private static final int TRIGGER_BUDGET = 512;
     private static final int TRIGGER_COST = 16;
     private static final int STEP_COST = 8;
@@ -57,6 +59,7 @@ final class OrderEntry {
             registry.registerOrder(order);
             matching.executeOrder(order, OrderReason.PLACED, 0);
         } else {
+            checkUntriggered(order);
             registry.registerOrder(order);
             order.status = OrderStatus.UNTRIGGERED;
             events.emitOrderEvent(order, OrderReason.PLACED);
@@ -111,6 +114,16 @@ final class OrderEntry {
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
     }
 
+    private void checkUntriggered(Order order) {
+        if (state.hasRules(RulesVersion.V3)) {
+            long untriggeredCount = order.account.openOrders.values().stream()
+                    .filter(other -> other.market.id == order.market.id && other.status == OrderStatus.UNTRIGGERED)
+                    .count();
+            require(untriggeredCount < MAX_UNTRIGGERED_ORDERS, ResultCode.LIMIT_EXCEEDED);
+            require(order.account.computeEquity() > 0, ResultCode.INSUFFICIENT_MARGIN);
+        }
+    }
+
     /** Runs the entry checks, and then gives the order its effective price and quantity. */
     private void admitOrder(Order order) {
         Market market = order.market;
@@ -130,7 +143,7 @@ final class OrderEntry {
         }
         checkAddedRisk(order, priceTicks, quantityLots);
         require(
-                order.timeInForce != TimeInForce.FOK || matching.canFillWhole(order, priceTicks, quantityLots),
+                order.timeInForce != TimeInForce.FOK || matching.checkFillOrKill(order, priceTicks, quantityLots),
                 ResultCode.FILL_OR_KILL_UNFILLED);
         order.priceTicks = priceTicks;
         order.quantityLots = quantityLots;
@@ -244,10 +257,15 @@ final class OrderEntry {
 
     void fireTriggers() {
         int budget = TRIGGER_BUDGET;
-        for (Order order : findDueTriggers()) {
-            if (budget > 0) {
-                budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
-            }
+        List<Order> dueOrders = new ArrayList<>(findDueTriggers());
+        while (budget > 0 && !dueOrders.isEmpty()) {
+            Order order = dueOrders.stream()
+                    .filter(due -> due.market.id > state.triggerCursor)
+                    .findFirst()
+                    .orElse(dueOrders.getFirst());
+            dueOrders.remove(order);
+            state.triggerCursor = state.hasRules(RulesVersion.V3) ? order.market.id : 0;
+            budget -= TRIGGER_COST + STEP_COST * fireTrigger(order);
         }
     }
 
@@ -257,11 +275,12 @@ final class OrderEntry {
             registry.removeOrder(order, lapseReason.get());
             return 0;
         }
+        state.workCount = 0;
         try {
             admitOrder(order);
         } catch (Rejection _) {
             registry.removeOrder(order, OrderReason.TRIGGER_REJECTED);
-            return 0;
+            return state.hasRules(RulesVersion.V3) ? state.workCount : 0;
         }
         order.hasTriggered = true;
         return matching.executeOrder(order, OrderReason.TRIGGERED, 0);

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.reference.model.Arithmetic.divideTrunc;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -17,7 +18,7 @@ import java.util.Map;
 final class Pricing {
     private static final int MAX_REPORT_ENTRIES = 256;
     private static final int MAX_SOURCES = 16;
-    private static final int MAX_IMPACT_LEVELS = 16;
+    private static final int V2_IMPACT_LEVELS = 16;
     private static final long MAX_PREMIUM_PPB = 100_000_000;
     private static final long INTEREST_PPB = 100_000;
     private static final long INTEREST_CLAMP_PPB = 500_000;
@@ -41,8 +42,10 @@ final class Pricing {
             try {
                 Market market = state.getMarket(entry.marketId());
                 require(market.isValidPrice(entry.priceTicks()), ResultCode.INVALID_PRICE);
-                storeSource(market, new Market.Source(keyId, entry.priceTicks(), state.nowMs));
-                updateIndex(market);
+                if (!market.isRetired()) {
+                    storeSource(market, new Market.Source(keyId, entry.priceTicks(), state.nowMs));
+                    updateIndex(market);
+                }
                 appliedCount++;
             } catch (Rejection rejection) {
                 code = code == ResultCode.OK ? rejection.getCode() : code;
@@ -74,18 +77,62 @@ final class Pricing {
         long previousMarkTicks = market.markTicks;
         market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
         market.indexTimeMs = state.nowMs;
-        long maxBasisTicks = Arithmetic.applyPpmFloor(market.indexTicks, market.parameters.maxBasisPpm);
+
         if (market.mode == MarketMode.OPEN && state.nowMs / 1000 > market.lastSampleSecond) {
             market.lastSampleSecond = state.nowMs / 1000;
-            sampleBasis(market, maxBasisTicks);
+            sampleBasis(market, computeMaxBasisTicks(market));
             if (market.parameters.fundingIntervalMs > 0) {
                 samplePremium(market);
             }
         }
-        long basisTicks = Math.clamp(market.basisMilliTicks / 1000, -maxBasisTicks, maxBasisTicks);
-        market.markTicks = market.offsetPrice(market.indexTicks, BigInteger.valueOf(basisTicks));
+        if (!isMarkFrozen(market)) {
+            moveMark(market, computeMarkTicks(market), !wasFresh);
+        }
         events.emitPriceEvent(market);
         state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;
+    }
+
+    void changeMode(Market market, MarketMode mode) {
+        if (market.mode == MarketMode.DELISTED) {
+            fixPrice(market, 0);
+        } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
+            moveMark(market, computeMarkTicks(market), true);
+        }
+        market.mode = mode;
+        events.emitPriceEvent(market);
+    }
+
+    void fixPrice(Market market, long priceTicks) {
+        market.sources.clear();
+        market.basisMilliTicks = 0;
+        market.indexTicks = priceTicks;
+        moveMark(market, priceTicks, true);
+    }
+
+    private boolean isMarkFrozen(Market market) {
+        return state.hasRules(RulesVersion.V3)
+                && market.mode != MarketMode.OPEN
+                && state.computeOpenInterestLots(market) > 0;
+    }
+
+    private void moveMark(Market market, long markTicks, boolean isAfterPause) {
+        state.solvency.recordMove(market, (markTicks - market.markTicks) * Arithmetic.BILLION);
+        if (isAfterPause && markTicks != market.markTicks && state.computeOpenInterestLots(market) > 0) {
+            state.solvency.beginHold(true);
+        }
+        market.markTicks = markTicks;
+    }
+
+    private long computeMarkTicks(Market market) {
+        long maxBasisTicks = computeMaxBasisTicks(market);
+        return market.offsetPrice(
+                market.indexTicks,
+                BigInteger.valueOf(Math.clamp(market.basisMilliTicks / 1000, -maxBasisTicks, maxBasisTicks)));
+    }
+
+    private long computeMaxBasisTicks(Market market) {
+        int marginCapPpm = state.hasRules(RulesVersion.V3) ? market.getMinMarginPpm() / 10 : Integer.MAX_VALUE;
+        return Arithmetic.applyPpmFloor(market.indexTicks, Math.min(market.parameters.maxBasisPpm, marginCapPpm));
     }
 
     private static void sampleBasis(Market market, long maxBasisTicks) {
@@ -99,17 +146,17 @@ final class Pricing {
         market.basisMilliTicks += (sample - market.basisMilliTicks) / 8;
     }
 
-    private static void samplePremium(Market market) {
+    private void samplePremium(Market market) {
         long premiumTicks = Math.max(0, computeImpactPrice(market, Side.BUY) - market.indexTicks)
                 - Math.max(0, market.indexTicks - computeImpactPrice(market, Side.SELL));
         BigInteger premiumPpb = divideTrunc(multiply(premiumTicks, Arithmetic.BILLION), market.indexTicks);
         market.premiumSamplesPpb.add(Arithmetic.clampToRange(premiumPpb, -MAX_PREMIUM_PPB, MAX_PREMIUM_PPB));
     }
 
-    private static long computeImpactPrice(Market market, Side side) {
+    private long computeImpactPrice(Market market, Side side) {
         BigInteger notional = BigInteger.ZERO;
         for (Map.Entry<Long, Long> level : market.computeLevels(side).entrySet().stream()
-                .limit(MAX_IMPACT_LEVELS)
+                .limit(state.hasRules(RulesVersion.V3) ? Long.MAX_VALUE : V2_IMPACT_LEVELS)
                 .toList()) {
             notional = notional.add(multiply(level.getKey(), level.getValue(), market.unit));
             if (notional.compareTo(BigInteger.valueOf(market.parameters.impactNotional)) >= 0) {
@@ -138,6 +185,9 @@ final class Pricing {
                 BigInteger ratePpb =
                         divideTrunc(multiply(periodRatePpb, market.parameters.fundingIntervalMs), RATE_PERIOD_MS);
                 long maxRatePpb = 1000L * market.parameters.maxFundingRatePpm;
+                if (state.hasRules(RulesVersion.V3)) {
+                    maxRatePpb = Math.min(maxRatePpb, 250L * market.getMinMarginPpm());
+                }
                 applyFundingRate(market, Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb));
             }
             startFundingInterval(market);
@@ -147,6 +197,7 @@ final class Pricing {
     void applyFundingRate(Market market, long ratePpb) {
         long fundingIndex = Math.addExact(market.fundingIndex, Math.multiplyExact(market.indexTicks, ratePpb));
         if (market.indexTicks != 0 && Math.abs(fundingIndex) <= market.maxPriceTicks * MAX_CUMULATIVE_RATE_PPB) {
+            state.solvency.recordMove(market, market.fundingIndex - fundingIndex);
             market.fundingIndex = fundingIndex;
             market.fundingRatePpb = ratePpb;
             events.emitFundingEvent(market);

@@ -80,7 +80,7 @@ final class QueryReplies {
                 .equity(account.computeEquity())
                 .initialMargin(account.computeInitialMargin())
                 .maintenanceMargin(account.computeMaintenanceMargin())
-                .withdrawable(account.computeWithdrawable())
+                .withdrawable(state.solvency.computeWithdrawable(account))
                 .depositedTotal(account.depositedTotal)
                 .withdrawnTotal(account.withdrawnTotal)
                 .openOrderCount((int) account.openOrders.values().stream()

@@ -50,7 +50,7 @@ public final class ReferenceEngine implements BatchExecutor {
     private final OrderEntry orderEntry = new OrderEntry(state, events, registry, matching);
     private final Pricing pricing = new Pricing(state, events);
     private final RiskScan riskScan =
-            new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching));
+            new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing);
     private final Timers timers = new Timers(state, registry);
     private final Sessions sessions = new Sessions(state, events);
     private final QueryReplies queryReplies = new QueryReplies(state);
@@ -72,7 +72,9 @@ public final class ReferenceEngine implements BatchExecutor {
         timers.fireTimers();
         executeInputs(EncodedMessage.splitList(inputs).orElse(List.of()));
         registry.removeLapsedOrders(inputs.length);
+        state.chargedSteps.clear();
         orderEntry.fireTriggers();
+        state.chargedSteps.clear();
         riskScan.runSlice();
         registry.forgetClosedOrders(inputs.length);
         ledger.checkInvariants();
@@ -165,6 +167,8 @@ public final class ReferenceEngine implements BatchExecutor {
         state.rulesVersion = rulesVersion;
         if (!state.hasRules(RulesVersion.V3)) {
             registry.clearLaterFields();
+            riskScan.returnToVersion2();
+            state.triggerCursor = 0;
         }
     }
 

@@ -3,14 +3,20 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Arithmetic.divideFloor;
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
 
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** Visits the accounts in slices: settles funding, starts liquidations and ranks positions for deleveraging. */
 final class RiskScan {
-    private static final int SLICE_BUDGET = 2048;
+    private static final int ROUTINE_SLICE_BUDGET = 256;
+    private static final int URGENT_SLICE_BUDGET = 2048;
+    private static final long MAX_TOTAL = 1L << 60;
     private static final int FIRST_ACCOUNT_ID = 2;
     private static final int RANKING_COST = 3;
     private static final int SETTLEMENT_COST = 4;
@@ -19,18 +25,24 @@ final class RiskScan {
     private enum Phase {
         IDLE,
         SCANNING,
-        RANKING
+        RANKING,
+        MEASURING,
+        COLLECTING
     }
 
     private final ExchangeState state;
     private final OrderRegistry registry;
     private final Ledger ledger;
     private final Liquidation liquidation;
+    private final Pricing pricing;
     private Phase phase = Phase.IDLE;
     private int cursor;
     private int budget;
+    private long scanDeficit;
+    private long gainTotal;
 
-    RiskScan(ExchangeState state, OrderRegistry registry, Ledger ledger, Liquidation liquidation) {
+    RiskScan(ExchangeState state, OrderRegistry registry, Ledger ledger, Liquidation liquidation, Pricing pricing) {
+        this.pricing = pricing;
         this.state = state;
         this.registry = registry;
         this.ledger = ledger;
@@ -42,44 +54,107 @@ final class RiskScan {
     }
 
     void runSlice() {
-        budget = SLICE_BUDGET;
+        budget = state.hasRules(RulesVersion.V3) && !state.solvency.isHolding
+                ? ROUTINE_SLICE_BUDGET
+                : URGENT_SLICE_BUDGET;
         while (budget > 0 && hasPendingWork()) {
             if (phase == Phase.IDLE || cursor > state.accounts.lastKey()) {
                 startNextPhase();
                 continue;
             }
             budget--;
+            cursor = state.hasRules(RulesVersion.V3)
+                    ? Objects.requireNonNull(state.accounts.ceilingKey(cursor))
+                    : cursor;
             Account account = state.accounts.get(cursor);
-            if (account != null && phase == Phase.RANKING) {
-                rankPositions(account);
+            if (account != null && phase != Phase.SCANNING) {
+                budget -= RANKING_COST * account.getNonzeroPositions().size();
+                if (phase == Phase.RANKING) {
+                    rankPositions(account);
+                } else {
+                    cutGain(account);
+                }
             }
-            if (account == null || phase == Phase.RANKING || visitAccount(account)) {
+            if (account == null || phase != Phase.SCANNING || visitAccount(account)) {
                 cursor++;
             }
         }
     }
 
+    /** Drops the state that rules version 2 lacks. */
+    void returnToVersion2() {
+        phase = phase == Phase.MEASURING || phase == Phase.COLLECTING ? Phase.RANKING : phase;
+        scanDeficit = 0;
+        state.solvency.deficit = 0;
+        state.solvency.beginScan();
+        state.solvency.endHold();
+        state.markets.values().stream().filter(Market::isRetired).forEach(market -> market.mode = MarketMode.HALTED);
+    }
+
     private void startNextPhase() {
         cursor = FIRST_ACCOUNT_ID;
         if (phase == Phase.SCANNING) {
-            phase = Phase.IDLE;
-            for (Market market : state.markets.values()) {
-                market.getDeleverageQueue(Side.BUY).clear();
-                market.getDeleverageQueue(Side.SELL).clear();
-                if (!market.requestedQueues.isEmpty()) {
-                    phase = Phase.RANKING;
-                }
-            }
+            endScanning();
+        } else if (phase == Phase.MEASURING) {
+            long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
+            ledger.chargeHaircut(state.feeAccount, feePayment);
+            phase = gainTotal > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             state.isScanRequested = false;
+            state.solvency.beginScan();
             phase = Phase.SCANNING;
+        }
+    }
+
+    private void endScanning() {
+        phase = Phase.IDLE;
+        state.solvency.deficit = scanDeficit;
+        scanDeficit = 0;
+        gainTotal = 0;
+        for (Market market : state.markets.values()) {
+            market.getDeleverageQueue(Side.BUY).clear();
+            market.getDeleverageQueue(Side.SELL).clear();
+            if (!market.requestedQueues.isEmpty()) {
+                phase = Phase.RANKING;
+            }
+            if (market.mode == MarketMode.SETTLING) {
+                if (state.computeOpenInterestLots(market) == 0
+                        && state.openOrders.values().stream().noneMatch(order -> order.market.id == market.id)) {
+                    pricing.changeMode(market, MarketMode.DELISTED);
+                } else {
+                    state.isScanRequested = true;
+                }
+            }
+        }
+        if (phase == Phase.IDLE && computeShortfall() > 0) {
+            state.solvency.beginHold(false);
+            phase = Phase.MEASURING;
+        } else if (phase == Phase.IDLE) {
+            state.solvency.endHold();
+        }
+    }
+
+    private long computeShortfall() {
+        return Math.max(0, state.solvency.deficit - state.fund.cash);
+    }
+
+    private void cutGain(Account account) {
+        long gain = Math.min(state.solvency.computeHeldGain(account), Math.max(0, account.computeEquity()));
+        if (phase == Phase.MEASURING) {
+            gainTotal = Math.min(MAX_TOTAL, Math.addExact(gainTotal, gain));
+        } else if (gain > 0) {
+            gainTotal = Math.max(gainTotal, gain);
+            long share = Arithmetic.clampToRange(
+                    Arithmetic.divideCeil(multiply(computeShortfall(), gain), gainTotal), 0, gain);
+            gainTotal -= gain;
+            state.solvency.addGain(account, -share);
+            ledger.chargeHaircut(account, share);
         }
     }
 
     private void rankPositions(Account account) {
         for (Position position : account.getNonzeroPositions()) {
-            budget -= RANKING_COST;
             if (position.market.requestedQueues.contains(position.getSide())) {
                 position.market
                         .getDeleverageQueue(position.getSide())
@@ -116,21 +191,47 @@ final class RiskScan {
         }
         if (positions.isEmpty()) {
             ledger.payInsurance(account, 0, Long.MAX_VALUE);
+            countDeficit(account);
+        }
+        state.markets.values().stream()
+                .filter(market -> market.mode == MarketMode.SETTLING)
+                .forEach(market -> registry.voidOrders(account, market.id, SideFilter.BOTH, OrderReason.DELISTING));
+        for (Position position : positions) {
+            if (position.market.mode == MarketMode.SETTLING) {
+                return chargeOrder(liquidation.runSettlementOrder(account, position));
+            }
         }
         if (positions.isEmpty() || account.computeEquity() >= account.computeMaintenanceMargin()) {
             account.isLiquidating = false;
             return true;
         }
-        if (!positions.stream().allMatch(position -> position.market.isLive(state.nowMs))) {
+        Optional<Position> position = liquidation.selectPosition(account);
+        if (position.isEmpty()) {
+            countDeficit(account);
             return true;
         }
+        state.solvency.beginHold(false);
         if (!account.isLiquidating) {
             account.isLiquidating = true;
             registry.voidOrders(account, 0, SideFilter.BOTH, OrderReason.LIQUIDATION);
             state.liquidationCount++;
             state.bankruptcyCount += account.computeEquity() < 0 ? 1 : 0;
         }
-        int stepCount = liquidation.runLiquidationOrder(account);
+        boolean isBlocked = chargeOrder(liquidation.runLiquidationOrder(account, position.get()));
+        if (isBlocked) {
+            countDeficit(account);
+        }
+        return isBlocked;
+    }
+
+    private void countDeficit(Account account) {
+        if (state.hasRules(RulesVersion.V3)) {
+            scanDeficit = Math.min(MAX_TOTAL, Math.addExact(scanDeficit, Math.max(0, -account.computeEquity())));
+        }
+    }
+
+    /** Returns whether the order was blocked. */
+    private boolean chargeOrder(int stepCount) {
         budget -= STEP_COST * (1 + stepCount);
         return stepCount == 0;
     }

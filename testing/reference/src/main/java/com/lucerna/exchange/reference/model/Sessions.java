@@ -186,6 +186,7 @@ final class Sessions {
         boolean isExpired = input.expiresAtMs() != 0 && state.nowMs > input.expiresAtMs();
         for (int index = 0; index < commands.size(); index++) {
             long sequence = firstSequence + index;
+            state.workCount = 0;
             if (sequence > session.lastSequence) {
                 session.lastSequence = sequence;
                 Outcome outcome = isExpired
@@ -231,6 +232,7 @@ final class Sessions {
                         .filledLots(outcome.filledLots())
                         .remainingLots(outcome.remainingLots())
                         .value(outcome.value())
-                        .timeMs(result.timeMs()));
+                        .timeMs(result.timeMs())
+                        .workCount(state.workCount));
     }
 }

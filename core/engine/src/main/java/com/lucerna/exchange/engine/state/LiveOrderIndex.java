@@ -1,0 +1,95 @@
+package com.lucerna.exchange.engine.state;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Table;
+
+/**
+ * Finds the orders of one book side that are neither voided nor expired, and reads each lapsed order only once.
+ *
+ * <p>While a skipped order is in the book, each order before the frontier is either skipped or a candidate. This is a
+ * cache: the results equal those of a walk through the book.
+ */
+public final class LiveOrderIndex {
+    private final BookSide book;
+    private final Table orders;
+    /** The key is (price rank, priority). */
+    private final SortedIndex candidates;
+    /** The first order that was not examined, or no record if all were. */
+    private long frontier;
+
+    private int skippedCount;
+
+    LiveOrderIndex(BookSide book, Table orders, Table treeNodes) {
+        this.book = book;
+        this.orders = orders;
+        candidates = new SortedIndex(treeNodes);
+    }
+
+    /** Returns the first live order after the resting, voided or expired {@code lapsedOrder}, or no record. */
+    public long findLiveOrderAfter(long lapsedOrder, OpenOrders openOrders, long nowMs) {
+        if (skippedCount == 0) {
+            frontier = book.findFirstOrder(book.getBestLevelId());
+            book.setIndexActive(true);
+        }
+        long order;
+        while ((order = orders.findRecord(candidates.findHigherValue(getRank(lapsedOrder), getPriority(lapsedOrder))))
+                != NO_RECORD) {
+            if (!openOrders.isVoidedOrExpired(order, nowMs)) {
+                return order;
+            }
+            candidates.removeEntry(getRank(order), getPriority(order));
+            skippedCount++;
+        }
+        while ((order = frontier) != NO_RECORD) {
+            frontier = book.findNextOrder(order);
+            if (openOrders.isVoidedOrExpired(order, nowMs)) {
+                skippedCount++;
+                continue;
+            }
+            addCandidate(order);
+            if (isBefore(lapsedOrder, order)) {
+                return order;
+            }
+        }
+        return NO_RECORD;
+    }
+
+    /** Must follow the addition of an order to the book, while the index is active. */
+    void addOrder(long order) {
+        if (isBefore(order, frontier)) {
+            addCandidate(order);
+        }
+    }
+
+    /** Must precede the removal of an order from the book, while the index is active. */
+    void removeOrder(long order) {
+        if (order == frontier) {
+            frontier = book.findNextOrder(order);
+        } else if (candidates.findFloorValue(getRank(order), getPriority(order)) == orders.getIndex(order)) {
+            candidates.removeEntry(getRank(order), getPriority(order));
+        } else if (isBefore(order, frontier) && --skippedCount == 0) {
+            book.setIndexActive(false);
+            while (!candidates.isEmpty()) {
+                candidates.removeEntry(candidates.getFirstMajor(), candidates.getFirstMinor());
+            }
+        }
+    }
+
+    private void addCandidate(long order) {
+        candidates.addEntry(getRank(order), getPriority(order), orders.getIndex(order));
+    }
+
+    private boolean isBefore(long order, long otherOrder) {
+        return otherOrder == NO_RECORD || book.isLaterOrder(otherOrder, order);
+    }
+
+    private long getRank(long order) {
+        return book.getPriceRank(OrderRecord.PRICE_TICKS.get(order));
+    }
+
+    private static long getPriority(long order) {
+        return OrderRecord.PRIORITY.get(order);
+    }
+}

@@ -1,0 +1,102 @@
+package com.lucerna.exchange.reference.model;
+
+import static com.lucerna.exchange.reference.model.Arithmetic.divideCeil;
+import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The gain hold, and the withdrawable amount that depends on it. */
+final class Solvency {
+    private final ExchangeState state;
+    private final Map<Integer, Long> gainOffsets = new TreeMap<>();
+    private boolean needsAnotherScan;
+
+    boolean isHolding;
+    /** The sum of the negative equities that the last scanning phase found. */
+    long deficit;
+
+    Solvency(ExchangeState state) {
+        this.state = state;
+    }
+
+    void beginHold(boolean outlastsPresentScan) {
+        if (state.hasRules(RulesVersion.V3)) {
+            isHolding = true;
+            needsAnotherScan |= outlastsPresentScan;
+        }
+    }
+
+    void recordMove(Market market, long nanoticks) {
+        if (!state.hasRules(RulesVersion.V3) || nanoticks == 0 || state.computeOpenInterestLots(market) == 0) {
+            return;
+        }
+        long limit = market.maxPriceTicks * 1_500_000_000;
+        market.drift = Math.clamp(Math.addExact(market.drift, nanoticks), -limit, limit);
+        market.scanDrift = Math.clamp(Math.addExact(market.scanDrift, nanoticks), -limit, limit);
+        if (Math.abs(isHolding ? market.scanDrift : market.drift)
+                > multiply(market.markTicks, market.getMinMarginPpm(), 200).longValueExact()) {
+            beginHold(true);
+        }
+    }
+
+    void beginScan() {
+        needsAnotherScan = false;
+        state.markets.values().forEach(market -> market.scanDrift = 0);
+    }
+
+    void endHold() {
+        if (!needsAnotherScan) {
+            isHolding = false;
+            gainOffsets.clear();
+            state.markets.values().forEach(market -> market.drift = market.scanDrift);
+        }
+    }
+
+    void recordFill(EventWriter.Fill fill) {
+        if (isHolding) {
+            Market market = fill.market();
+            long addedLots = Arithmetic.getSign(fill.side()) * fill.lots();
+            addGain(
+                    fill.account(),
+                    market.computeNotional(market.markTicks - fill.priceTicks(), addedLots)
+                            - fill.fee()
+                            + computeDriftValue(market, -addedLots));
+        }
+    }
+
+    void addGain(Account account, long amount) {
+        gainOffsets.merge(account.id, amount, Math::addExact);
+    }
+
+    long computeHeldGain(Account account) {
+        long gain = account.getNonzeroPositions().stream()
+                .mapToLong(position -> computeDriftValue(position.market, position.lots))
+                .reduce(gainOffsets.getOrDefault(account.id, 0L), Math::addExact);
+        return isHolding ? Math.max(0, gain) : 0;
+    }
+
+    long computeWithdrawable(Account account) {
+        long reserve = Math.max(account.computeInitialMargin(), Math.ceilDiv(account.computeGrossNotional(), 10));
+        if (state.hasRules(RulesVersion.V3)) {
+            reserve = Math.max(reserve, account.computeNonLiveNotional(state.nowMs));
+        }
+        long held = computeHeldGain(account);
+        if (account.id <= Limits.FEE_ACCOUNT_ID && isHolding) {
+            held = account.cash;
+        } else if (account.id == Limits.INSURANCE_ACCOUNT_ID) {
+            held = deficit;
+        }
+        long equity = account.computeEquity();
+        return equity <= reserve
+                ? 0
+                : Math.max(0, Math.min(account.cash - account.computeOwedFunding(), equity - reserve - held));
+    }
+
+    private static long computeDriftValue(Market market, long lots) {
+        return divideCeil(multiply(lots, market.unit, market.drift), Arithmetic.BILLION)
+                .longValueExact();
+    }
+}

@@ -1,0 +1,227 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Accounts that trade only with each other, in two markets with random accepted parameters, in search of a profit. */
+final class Collusion implements AutoCloseable {
+    private static final int DEPOSITOR_ID = 2;
+    private static final long DEPOSIT = 1_000_000_000;
+    private static final List<Integer> MARKET_IDS = List.of(1, 2);
+
+    private final Draws draws;
+    private final ExchangeDriver driver;
+    private final List<Integer> colluderIds;
+    private final Map<Integer, Long> indexTicks = new TreeMap<>();
+    private final List<EncodedMessage> pendingFrames = new ArrayList<>();
+
+    Collusion(long seed, int rulesVersion) {
+        draws = new Draws(seed);
+        var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        executor.setRulesVersion(rulesVersion);
+        driver = new ExchangeDriver(executor);
+        // With idle accounts a scan takes many batches, between which the colluders act.
+        int idGap = draws.pickOne(1, 1, 1200);
+        driver.createIdleAccounts(DEPOSITOR_ID, 4 * idGap);
+        colluderIds = IntStream.rangeClosed(1, 4)
+                .mapToObj(index -> DEPOSITOR_ID + index * idGap)
+                .toList();
+        driver.createTrader(DEPOSITOR_ID, DEPOSIT);
+        driver.createTraders(colluderIds, DEPOSIT);
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, draws.pickOne(0L, DEPOSIT / 10, 1000 * DEPOSIT));
+        for (int marketId : MARKET_IDS) {
+            driver.administerExchange(drawParameters(marketId).encodeCommand());
+            indexTicks.put(marketId, draws.pickOne(3L, 100L, 10_000L, 10_000L, 77_777L));
+        }
+        reportPrices();
+    }
+
+    void takeAction(boolean movesIndex) {
+        int marketId = draws.pickElement(MARKET_IDS);
+        int accountId = draws.pickElement(colluderIds);
+        switch (draws.drawInt(0, 10)) {
+            case 0, 1 -> openAndCloseAtALoss(marketId, accountId, draws.pickElement(colluderIds));
+            case 2, 3, 4 ->
+                tradeMostLots(
+                        marketId,
+                        accountId,
+                        draws.pickElement(colluderIds),
+                        draws.pickOne(Side.BUY, Side.SELL),
+                        draws.pickOne(0.0, 0.0, 0.002, 0.04, 0.3));
+            case 5, 6 -> skewBook(marketId, accountId);
+            case 7 -> withdrawMost(accountId);
+            case 8 -> driver.depositCash(accountId, DEPOSIT);
+            case 9 ->
+                driver.administerExchange(Commands.encodeMarketMode(
+                        marketId,
+                        draws.drawChance(0.7)
+                                ? MarketMode.OPEN
+                                : draws.pickOne(MarketMode.CANCEL_ONLY, MarketMode.HALTED)));
+            default -> driver.sendCommand(accountId, Commands.encodeMassCancel(0, SideFilter.BOTH));
+        }
+        if (movesIndex && draws.drawChance(0.2)) {
+            double factor = draws.pickOne(0.5, 0.9, 0.99, 0.999, 1.001, 1.01, 1.1, 2.0);
+            indexTicks.compute(marketId, (_, ticks) -> Math.clamp(Math.round(ticks * factor), 1L, 400_000L));
+            reportPrices();
+        }
+        driver.takeOutputs();
+    }
+
+    /** Returns the colluders' equity and withdrawals less their deposits, without the debts that they would abandon. */
+    long computeProfit() {
+        return colluderIds.stream()
+                .map(driver::queryAccount)
+                .mapToLong(
+                        account -> Math.max(0, account.equity()) + account.withdrawnTotal() - account.depositedTotal())
+                .sum();
+    }
+
+    /** Checks that the vault covers what all accounts could withdraw now, the depositor's whole cash included. */
+    void checkClaims() {
+        ExchangeReplyDecoder exchange = driver.queryExchange();
+        assertThat(streamAccountIds()
+                        .mapToLong(id -> driver.queryAccount(id).withdrawable())
+                        .sum())
+                .as("withdrawable total")
+                .isLessThanOrEqualTo(exchange.depositedTotal() - exchange.withdrawnTotal());
+        assertThat(driver.queryAccount(DEPOSITOR_ID).withdrawable()).isEqualTo(DEPOSIT);
+    }
+
+    /** Settles the markets at their index, and checks that each account can then withdraw all of its cash. */
+    void settleAndWithdraw() {
+        indexTicks.forEach(
+                (marketId, ticks) -> driver.administerExchange(Commands.encodeSettleMarket(marketId, ticks)));
+        driver.drainPendingWork();
+        streamAccountIds()
+                .map(driver::queryAccount)
+                .forEach(account ->
+                        assertThat(account.withdrawable()).as("%s", account).isEqualTo(account.cash()));
+        colluderIds.forEach(this::withdrawMost);
+        withdrawMost(DEPOSITOR_ID);
+    }
+
+    @Override
+    public void close() {
+        driver.close();
+    }
+
+    private Stream<Integer> streamAccountIds() {
+        return Stream.concat(
+                Stream.of(Limits.INSURANCE_ACCOUNT_ID, Limits.FEE_ACCOUNT_ID, DEPOSITOR_ID), colluderIds.stream());
+    }
+
+    private MarketParameters drawParameters(int marketId) {
+        var parameters = new MarketParameters(marketId);
+        parameters.lotSizeNanos = draws.pickOne(1_000_000, 100_000_000);
+        parameters.maxOrderLots = 1 << 24;
+        parameters.maxPositionLots = 1 << 24;
+        parameters.takerFeePpm = drawInRange(0, 10_000) / draws.pickOne(1, 100);
+        parameters.makerFeePpm = drawInRange(-parameters.takerFeePpm, 10_000) / draws.pickOne(1, 100);
+        parameters.priceBandPpm = drawInRange(0, 1_000_000);
+        parameters.liquidationSlippagePpm = drawInRange(0, 1_000_000);
+        parameters.liquidationPenaltyPpm = drawInRange(0, 50_000);
+        parameters.maxFundingRatePpm = drawInRange(0, 50_000);
+        parameters.maxBasisPpm = drawInRange(0, 50_000);
+        parameters.fundingIntervalMs = draws.drawChance(0.1) ? 0 : drawInRange(1000, 28_800_000);
+        parameters.indexTimeoutMs = drawInRange(0, 86_400_000);
+        parameters.impactNotional = draws.pickOne(0L, 0L, DEPOSIT);
+        int marginPpm = draws.pickOne(1000, 20_000, 40_000, drawInRange(1000, 1_000_000));
+        parameters.tiers = List.of(
+                new MarketParameters.Tier(0, marginPpm),
+                new MarketParameters.Tier(DEPOSIT * draws.pickOne(1, 20, 10_000), drawInRange(marginPpm, 1_000_000)));
+        return parameters;
+    }
+
+    /** Favours the two ends of the range, and values near the lower one. */
+    private int drawInRange(int minimum, int maximum) {
+        return draws.pickOne(
+                minimum,
+                maximum,
+                draws.drawInt(minimum, maximum),
+                minimum + draws.drawInt(0, (maximum - minimum) / 20));
+    }
+
+    /** Moves the taker's equity to the maker, down to the maintenance margin. */
+    private void openAndCloseAtALoss(int marketId, int takerId, int makerId) {
+        boolean isLong = draws.drawChance(0.5);
+        tradeMostLots(marketId, takerId, makerId, isLong ? Side.BUY : Side.SELL, 0);
+        colluderIds.forEach(id -> driver.sendCommand(id, Commands.encodeMassCancel(0, SideFilter.BOTH)));
+        tradeMostLots(marketId, takerId, makerId, isLong ? Side.SELL : Side.BUY, draws.pickOne(0.01, 0.04, 0.3));
+    }
+
+    /** Trades until a margin check stops either account, and leaves the maker's other orders for a liquidation. */
+    private void tradeMostLots(int marketId, int takerId, int makerId, Side side, double lossFraction) {
+        long priceTicks = offsetPrice(driver.queryMarket(marketId).markPriceTicks(), side, lossFraction);
+        for (long lots = 1 << 24; lots > 0; lots /= 2) {
+            placeOrder(makerId, marketId, side == Side.BUY ? Side.SELL : Side.BUY, lots, priceTicks, TimeInForce.GTC);
+        }
+        for (long lots = 1 << 24; lots > 0; lots /= 2) {
+            placeOrder(takerId, marketId, side, lots, priceTicks, TimeInForce.IOC);
+        }
+        sendOrders();
+    }
+
+    /** Quotes both sides away from the index, and lets the basis and the funding follow. */
+    private void skewBook(int marketId, int accountId) {
+        long priceTicks = offsetPrice(
+                driver.queryMarket(marketId).indexPriceTicks(),
+                draws.pickOne(Side.BUY, Side.SELL),
+                draws.pickOne(0.003, 0.03, 0.1));
+        placeOrder(accountId, marketId, Side.BUY, 1, priceTicks, TimeInForce.GTC);
+        placeOrder(accountId, marketId, Side.SELL, 1, priceTicks + 1, TimeInForce.GTC);
+        sendOrders();
+        for (int count = draws.drawInt(1, 12); count > 0; count--) {
+            // A scan takes less than the time between two samples of the basis.
+            driver.drainPendingWork();
+            driver.advanceTime(draws.pickOne(1000, 1000, 1000, 28_800_000));
+            reportPrices();
+        }
+    }
+
+    private static long offsetPrice(long priceTicks, Side direction, double fraction) {
+        return Math.round(priceTicks * (direction == Side.BUY ? 1 + fraction : 1 - fraction));
+    }
+
+    private void placeOrder(
+            int accountId, int marketId, Side side, long lots, long priceTicks, TimeInForce timeInForce) {
+        var order = new OrderRequest(marketId, side, lots, priceTicks);
+        order.timeInForce = timeInForce;
+        pendingFrames.add(driver.encodeNextRequests(accountId, List.of(order.encodeCommand())));
+    }
+
+    private void sendOrders() {
+        driver.executeInputs(pendingFrames.toArray(EncodedMessage[]::new));
+        pendingFrames.clear();
+    }
+
+    private void withdrawMost(int accountId) {
+        long amount = driver.queryAccount(accountId).withdrawable();
+        assertThat(driver.sendCommand(accountId, Commands.encodeWithdraw(amount))
+                        .code())
+                .isIn(ResultCode.OK, ResultCode.INVALID_AMOUNT, ResultCode.MARKET_MODE, ResultCode.IN_LIQUIDATION);
+    }
+
+    private void reportPrices() {
+        driver.sendCommand(DEPOSITOR_ID, Commands.encodePriceReport(indexTicks));
+    }
+}
