@@ -128,7 +128,7 @@ final class FillOrKillCheck {
     }
 
     private int findParty(long position) {
-        int slot = (int) (position * HASH_MULTIPLIER >>> (Long.SIZE - SLOT_BITS));
+        int slot = (int) ((position * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
         for (int party; (party = partyBySlot[slot]) < partyCount && partySlots[party] == slot; ) {
             if (positions[party] == position) {
                 return party;
