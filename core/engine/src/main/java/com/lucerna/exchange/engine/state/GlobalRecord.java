@@ -56,7 +56,15 @@ public final class GlobalRecord {
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
-                    RulesVersion.V3, OUTAGE_MS, FIRST_TRACKED_ORDER_ID, TRIGGER_CURSOR, HOLD_STAGE, HOLD_NUMBER, SCAN_DEFICIT, DEFICIT, GAIN_TOTAL);
+                    RulesVersion.V3,
+                    OUTAGE_MS,
+                    FIRST_TRACKED_ORDER_ID,
+                    TRIGGER_CURSOR,
+                    HOLD_STAGE,
+                    HOLD_NUMBER,
+                    SCAN_DEFICIT,
+                    DEFICIT,
+                    GAIN_TOTAL);
 
     private GlobalRecord() {}
 }
