@@ -4,7 +4,7 @@ import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.trading.BatchExecutor;
-import com.lucerna.exchange.engine.trading.QueryExecutor;
+import com.lucerna.exchange.engine.trading.query.QueryExecutor;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

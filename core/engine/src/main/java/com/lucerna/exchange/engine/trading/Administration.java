@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+import static com.lucerna.exchange.engine.state.Arithmetic.isInRange;
 
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.SignatureVerifier;
@@ -12,6 +13,13 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.trading.market.Funding;
+import com.lucerna.exchange.engine.trading.market.MarketListing;
+import com.lucerna.exchange.engine.trading.market.MarketModes;
+import com.lucerna.exchange.engine.trading.market.PriceOracle;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
@@ -202,9 +210,5 @@ final class Administration {
         }
         GlobalRecord.DISCONNECT_GRACE_MS.set(state.global, graceMs);
         return ResultCode.OK;
-    }
-
-    static boolean isInRange(long value, long minValue, long maxValue) {
-        return value >= minValue && value <= maxValue;
     }
 }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;

@@ -32,21 +32,17 @@ final class Administration {
     private static final long DAY_MS = 86_400_000;
 
     private final ExchangeState state;
-    private final EventWriter events;
+
     private final Sessions sessions;
     private final Pricing pricing;
     private final Genesis genesis;
     private final SignatureVerifier verifier;
 
     Administration(
-            ExchangeState state,
-            EventWriter events,
-            Sessions sessions,
-            Pricing pricing,
-            Genesis genesis,
-            SignatureVerifier verifier) {
+            ExchangeState state, Sessions sessions, Pricing pricing, Genesis genesis, SignatureVerifier verifier) {
+
         this.state = state;
-        this.events = events;
+
         this.sessions = sessions;
         this.pricing = pricing;
         this.genesis = genesis;

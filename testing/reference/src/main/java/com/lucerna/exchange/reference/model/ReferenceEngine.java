@@ -57,7 +57,7 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Administration administration;
 
     public ReferenceEngine(Genesis genesis, SignatureVerifier verifier) {
-        administration = new Administration(state, events, sessions, pricing, genesis, verifier);
+        administration = new Administration(state, sessions, pricing, genesis, verifier);
         state.epochLengthMs = genesis.getEpochLengthMs();
         state.keys.put(
                 Limits.ADMIN_KEY_ID, new ExchangeState.Key(Limits.ADMIN_KEY_ID, state.feeAccount, GENESIS_KEY_SCOPES));

@@ -1,0 +1,159 @@
+package com.lucerna.exchange.engine.trading.account;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.Trade;
+import com.lucerna.exchange.protocol.Limits;
+
+/**
+ * Keeps recent gains in the exchange while some account may be unable to pay the losses that fund them.
+ *
+ * <p>A hold begins with a large price move or a margin breach, and ends when a whole risk scan finds every deficit covered
+ * by the insurance fund. Until then gains cannot be withdrawn, and {@code Haircut} can take from them. An account's gain
+ * is the drift of its present positions plus an offset, which only fills during a hold have to update.
+ */
+public final class GainHold {
+    private static final int NO_HOLD = 0;
+    private static final int UNTIL_THIS_SCAN = 1;
+    private static final int UNTIL_NEXT_SCAN = 2;
+    /** A drift of a fifth of the initial margin rate is large. The factor converts ppm of a tick to 10^-9 ticks. */
+    private static final long LARGE_DRIFT_PER_MARGIN_PPM = 1_000 / 5;
+    /** The mark spans 1 times the highest price, and the funding index 0.5 times. */
+    private static final long MAX_DRIFT_PER_PRICE_TICK = 1_500_000_000;
+
+    private final ExchangeState state;
+    private final long global;
+    private final Accounts accounts;
+
+    public GainHold(ExchangeState state) {
+        this.state = state;
+        global = state.global;
+        accounts = state.accounts;
+    }
+
+    public boolean isActive() {
+        return GlobalRecord.HOLD_STAGE.get(global) != NO_HOLD;
+    }
+
+    /** Holds gains at least until the end of the scanning phase that is in progress. */
+    public void holdForThisScan() {
+        raiseStage(UNTIL_THIS_SCAN);
+    }
+
+    /** Holds gains at least until the end of a scanning phase that has not begun yet. */
+    public void holdForNextScan() {
+        raiseStage(UNTIL_NEXT_SCAN);
+    }
+
+    /** Records that a long lot of a writable market gains {@code nanoticks}. It must precede a change of the mark. */
+    public void recordMove(Market market, long nanoticks) {
+        long record = market.record;
+        if (nanoticks == 0 || MarketRecord.OPEN_INTEREST_LOTS.get(record) == 0 || !state.hasRules(RulesVersion.V3)) {
+            return;
+        }
+        long limit = MarketRecord.MAX_PRICE_TICKS.get(record) * MAX_DRIFT_PER_PRICE_TICK;
+        MarketRecord.DRIFT.set(record, Math.clamp(MarketRecord.DRIFT.get(record) + nanoticks, -limit, limit));
+        MarketRecord.SCAN_DRIFT.set(record, Math.clamp(MarketRecord.SCAN_DRIFT.get(record) + nanoticks, -limit, limit));
+        long drift = (isActive() ? MarketRecord.SCAN_DRIFT : MarketRecord.DRIFT).get(record);
+        if (Math.abs(drift) > LARGE_DRIFT_PER_MARGIN_PPM * market.getMinMarginPpm() * market.getMarkTicks()) {
+            holdForNextScan();
+        }
+    }
+
+    /** Records one party's side of a trade during a hold. */
+    void recordFill(Trade trade, int accountId, int side, long fee) {
+        addOffset(
+                accountId,
+                trade.computeEquityChange(side)
+                        - fee
+                        + computeDriftValue(trade.market, -Sides.getSign(side) * trade.lots));
+    }
+
+    public void addOffset(int accountId, long amount) {
+        long offset = getOffset(accountId) + amount;
+        long record = accounts.claimPosition(accountId, 0);
+        accounts.positions.prepareWrite(record);
+        PositionRecord.HOLD_NUMBER.set(record, GlobalRecord.HOLD_NUMBER.get(global));
+        PositionRecord.GAIN_OFFSET.set(record, offset);
+    }
+
+    /** Returns the held gain of an existing account, which is 0 after a loss and outside a hold. */
+    public long computeHeldGain(long account) {
+        if (!isActive()) {
+            return 0;
+        }
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        long gain = getOffset(accountId);
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            gain += computeDriftValue(
+                    state.markets.getMarket(marketId),
+                    PositionRecord.LOTS.get(accounts.getPosition(accountId, marketId)));
+        }
+        return Math.max(0, gain);
+    }
+
+    /** Returns the part of an account's equity that it may not withdraw. Accounts 0 and 1 keep what they may have to pay. */
+    long computeHeldAmount(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        if (accountId > Limits.FEE_ACCOUNT_ID) {
+            return computeHeldGain(account);
+        }
+        if (isActive()) {
+            return AccountRecord.CASH.get(account);
+        }
+        return accountId == Limits.INSURANCE_ACCOUNT_ID ? GlobalRecord.DEFICIT.get(global) : 0;
+    }
+
+    public void beginScan() {
+        GlobalRecord.HOLD_STAGE.set(global, Math.min(GlobalRecord.HOLD_STAGE.get(global), UNTIL_THIS_SCAN));
+        for (Market market : state.markets.getListedMarkets()) {
+            setDrift(market, MarketRecord.SCAN_DRIFT, 0);
+        }
+    }
+
+    /** Ends a scanning phase that left no liquidation blocked and no deficit uncovered. */
+    public void confirmSolvency() {
+        if (GlobalRecord.HOLD_STAGE.get(global) == UNTIL_NEXT_SCAN) {
+            return;
+        }
+        GlobalRecord.HOLD_STAGE.set(global, NO_HOLD);
+        for (Market market : state.markets.getListedMarkets()) {
+            setDrift(market, MarketRecord.DRIFT, MarketRecord.SCAN_DRIFT.get(market.record));
+        }
+    }
+
+    private void raiseStage(int stage) {
+        if (state.hasRules(RulesVersion.V3)) {
+            GlobalRecord.HOLD_NUMBER.add(global, isActive() ? 0 : 1);
+            GlobalRecord.HOLD_STAGE.set(global, Math.max(GlobalRecord.HOLD_STAGE.get(global), stage));
+        }
+    }
+
+    private long getOffset(int accountId) {
+        long record = accounts.getPosition(accountId, 0);
+        return PositionRecord.HOLD_NUMBER.get(record) == GlobalRecord.HOLD_NUMBER.get(global)
+                ? PositionRecord.GAIN_OFFSET.get(record)
+                : 0;
+    }
+
+    private static long computeDriftValue(Market market, int lots) {
+        return Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record));
+    }
+
+    private static void setDrift(Market market, Field.Int64 field, long drift) {
+        if (field.get(market.record) != drift) {
+            market.prepareWrite();
+            field.set(market.record, drift);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package com.lucerna.exchange.engine.trading.account;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.Trade;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
+import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+
+/** Every movement of money: fills, funding payments, insurance payments, haircuts, deposits and withdrawals. */
+public final class Ledger {
+    private final ExchangeState state;
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+    private final GainHold hold;
+    private final EventWriter events;
+    private final long insuranceAccount;
+    private final long feeAccount;
+
+    public Ledger(ExchangeState state, MarginCalculator margin, GainHold hold, EventWriter events) {
+        this.hold = hold;
+        this.state = state;
+        this.margin = margin;
+        this.events = events;
+        accounts = state.accounts;
+        insuranceAccount = accounts.getAccount(Limits.INSURANCE_ACCOUNT_ID);
+        feeAccount = accounts.getAccount(Limits.FEE_ACCOUNT_ID);
+    }
+
+    public long getInsuranceCash() {
+        return AccountRecord.CASH.get(insuranceAccount);
+    }
+
+    /** Books one party's side of a trade. The fee of a liquidation goes to the insurance fund. */
+    public void applyFill(Trade trade, long position, int side, FillKind kind, long orderId, long fee) {
+        Market market = trade.market;
+        long account = accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position));
+        settleFunding(account, position, market);
+        int sign = Sides.getSign(side);
+        int oldLots = PositionRecord.LOTS.get(position);
+        int newLots = oldLots + sign * trade.lots;
+        int closedLots = Math.min(trade.lots, Sides.getReducibleLots(oldLots, side));
+        long cost = PositionRecord.COST.get(position);
+        long releasedCost = closedLots == 0
+                ? 0
+                : Long.signum(cost) * Arithmetic.multiplyDivideDown(Math.abs(cost), closedLots, Math.abs(oldLots));
+        long realizedPnl = -sign * market.getNotional(closedLots, trade.priceTicks) - releasedCost;
+
+        accounts.positions.prepareWrite(position);
+        MarginCalculator.addToBounds(account, position, market, -1);
+        PositionRecord.LOTS.set(position, newLots);
+        PositionRecord.COST.add(
+                position, sign * market.getNotional(trade.lots - closedLots, trade.priceTicks) - releasedCost);
+        MarginCalculator.addToBounds(account, position, market, 1);
+        MarginCalculator.reserveExposure(account, position, market);
+        if (Integer.signum(oldLots) != Integer.signum(newLots)) {
+            changeDirection(account, position, market, oldLots);
+        }
+        market.prepareWrite();
+        MarketRecord.OPEN_INTEREST_LOTS.add(market.record, Math.max(0, newLots) - Math.max(0, oldLots));
+        if (hold.isActive()) {
+            hold.recordFill(trade, PositionRecord.ACCOUNT_ID.get(position), side, fee);
+        }
+        accounts.addCash(account, realizedPnl - fee);
+        accounts.addCash(kind == FillKind.LIQUIDATION ? insuranceAccount : feeAccount, fee);
+        events.emitFillEvent(trade, position, side, kind, orderId, fee, realizedPnl);
+    }
+
+    /** Returns whether the position had funding to settle. */
+    public boolean settleFunding(long account, long position, Market market) {
+        long indexChange = MarketRecord.FUNDING_INDEX.get(market.record) - PositionRecord.FUNDING_INDEX.get(position);
+        if (indexChange == 0 || PositionRecord.LOTS.get(position) == 0) {
+            return false;
+        }
+        long payment = MarginCalculator.computeFundingPayment(position, market);
+        long dust = Arithmetic.getPpbRoundingExcess(PositionRecord.LOTS.get(position) * market.unit, indexChange);
+        accounts.positions.prepareWrite(position);
+        PositionRecord.FUNDING_INDEX.add(position, indexChange);
+        accounts.addCash(account, -payment);
+        AccountRecord.MIN_POSITION_VALUE.add(account, payment);
+        market.prepareWrite();
+        if (MarketRecord.FUNDING_DUST.add(market.record, dust) >= Arithmetic.BILLION) {
+            MarketRecord.FUNDING_DUST.add(market.record, -Arithmetic.BILLION);
+            accounts.addCash(insuranceAccount, 1);
+            if (state.hasRules(RulesVersion.V3)) {
+                events.emitBalanceEvent(insuranceAccount, market.id, BalanceReason.FUNDING, 1);
+            }
+        }
+        if (payment != 0) {
+            events.emitBalanceEvent(account, market.id, BalanceReason.FUNDING, -payment);
+        }
+        return true;
+    }
+
+    /** Pays as much of {@code maxAmount} as the fund has, and returns the payment. */
+    public long payInsurance(long account, int marketId, long maxAmount) {
+        long payment = Math.min(getInsuranceCash(), maxAmount);
+        if (payment <= 0) {
+            return 0;
+        }
+        accounts.addCash(insuranceAccount, -payment);
+        accounts.addCash(account, payment);
+        if (hold.isActive()) {
+            hold.addOffset(AccountRecord.ACCOUNT_ID.get(account), payment);
+        }
+        events.emitBalanceEvent(account, marketId, BalanceReason.INSURANCE, payment);
+        return payment;
+    }
+
+    /** Moves a positive {@code amount} to the insurance fund. */
+    public void chargeHaircut(long account, long amount) {
+        accounts.addCash(account, -amount);
+        accounts.addCash(insuranceAccount, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.HAIRCUT, -amount);
+    }
+
+    public void creditDeposit(DepositInputDecoder deposit) {
+        if (deposit.depositNumber() != GlobalRecord.DEPOSIT_CURSOR.get(state.global) + 1) {
+            return;
+        }
+        GlobalRecord.DEPOSIT_CURSOR.add(state.global, 1);
+        long amount = deposit.amount();
+        if (amount <= 0 || amount > EngineLimits.BALANCE_LIMIT - GlobalRecord.DEPOSITED_TOTAL.get(state.global)) {
+            return;
+        }
+        long account = accounts.claimAccount(
+                Accounts.isValidId(deposit.accountId()) ? deposit.accountId() : Limits.INSURANCE_ACCOUNT_ID);
+        accounts.addCash(account, amount);
+        AccountRecord.DEPOSITED_TOTAL.add(account, amount);
+        GlobalRecord.DEPOSITED_TOTAL.add(state.global, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.DEPOSIT, amount);
+        if (AccountRecord.IS_LIQUIDATING.get(account) != 0 || hold.isActive()) {
+            state.requestRiskScan();
+        }
+    }
+
+    public ResultCode withdrawCash(long account, long amount, CommandResult result) {
+        if (GlobalRecord.ARE_WITHDRAWALS_PAUSED.get(state.global) != 0) {
+            return ResultCode.WITHDRAWALS_PAUSED;
+        }
+        if (amount <= 0) {
+            return ResultCode.INVALID_AMOUNT;
+        }
+        if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
+            return ResultCode.IN_LIQUIDATION;
+        }
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            if (state.markets.getMarket(marketId).hasMode(MarketMode.HALTED)) {
+                return ResultCode.MARKET_MODE;
+            }
+        }
+        margin.evaluateAccount(account);
+        long vaultCash =
+                GlobalRecord.DEPOSITED_TOTAL.get(state.global) - GlobalRecord.WITHDRAWN_TOTAL.get(state.global);
+        if (amount > Math.min(vaultCash, margin.computeWithdrawable(account, margin.computeInitialMargin(account)))) {
+            return ResultCode.INSUFFICIENT_FUNDS;
+        }
+        accounts.addCash(account, -amount);
+        result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));
+        GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);
+        events.emitBalanceEvent(account, 0, BalanceReason.WITHDRAWAL, -amount);
+        return ResultCode.OK;
+    }
+
+    /** Updates what depends on a position's direction, after it opened, closed or flipped. */
+    private void changeDirection(long account, long position, Market market, int oldLots) {
+        PositionRecord.RANKING_NUMBER.set(position, 0);
+        PositionRecord.RANKING_SCORE.set(position, 0);
+        boolean isOpen = PositionRecord.LOTS.get(position) != 0;
+        PositionRecord.FUNDING_INDEX.set(position, isOpen ? MarketRecord.FUNDING_INDEX.get(market.record) : 0);
+        if (oldLots == 0 || !isOpen) {
+            Accounts.setHasPosition(account, market.id, isOpen);
+        }
+    }
+}

@@ -1,0 +1,284 @@
+package com.lucerna.exchange.engine.trading.account;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.Trade;
+
+/**
+ * Margin checks in O(1) for all but accounts near a limit.
+ *
+ * <p>Each mark stays inside an envelope until {@link Markets#getEnvelopeVersion()} changes. An account caches its lowest
+ * equity and highest margins over those envelopes. A check that passes on these bounds also passes on the exact values,
+ * and any other check is decided on the exact values, so the cache never changes a result.
+ */
+public final class MarginCalculator {
+    /** Equity exceeds its lower bound by less than this, so below it the balance limit needs no exact check. */
+    private static final long MAX_BOUND_ERROR = EngineLimits.BALANCE_LIMIT / 2;
+
+    // The results of the last call of evaluateAccount.
+    public long equity;
+    public long maintenanceMargin;
+    public long grossNotional;
+    long owedFunding;
+
+    private final ExchangeState state;
+    private final GainHold hold;
+    private final Accounts accounts;
+    private final Markets markets;
+
+    private final long[] exposedPositions = new long[EngineLimits.MAX_MARKET_ID + 1];
+
+    public MarginCalculator(ExchangeState state) {
+        this.state = state;
+        hold = new GainHold(state);
+        accounts = state.accounts;
+        markets = state.markets;
+    }
+
+    /** Returns the funding payment that a position has not settled yet. */
+    static long computeFundingPayment(long position, Market market) {
+        long indexChange = MarketRecord.FUNDING_INDEX.get(market.record) - PositionRecord.FUNDING_INDEX.get(position);
+        return indexChange == 0
+                ? 0
+                : Arithmetic.scalePpbUp(PositionRecord.LOTS.get(position) * market.unit, indexChange);
+    }
+
+    /** Starts loading what {@link #evaluateAccount} and {@link #computeInitialMargin} read. */
+    public void prefetchPositions(long account) {
+        accounts.prefetchPositions(AccountRecord.ACCOUNT_ID.get(account), markets.getListedMarkets());
+        accounts.prefetchNonzeroPositions(account);
+    }
+
+    /** Computes the exact values in O(nonzero positions), and renews the account's bounds of them. */
+    public void evaluateAccount(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        equity = AccountRecord.CASH.get(account);
+        maintenanceMargin = 0;
+        grossNotional = 0;
+        owedFunding = 0;
+        AccountRecord.MIN_POSITION_VALUE.set(account, 0);
+        AccountRecord.MAX_MAINTENANCE_MARGIN.set(account, 0);
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = markets.getMarket(marketId);
+            long position = accounts.getPosition(accountId, marketId);
+            int lots = PositionRecord.LOTS.get(position);
+            long notional = market.getNotional(lots, market.getMarkTicks());
+            equity += notional - PositionRecord.COST.get(position);
+            maintenanceMargin += market.computeMaintenanceMargin(lots, market.getMarkTicks());
+            grossNotional += Math.abs(notional);
+            owedFunding += computeFundingPayment(position, market);
+            addToBounds(account, position, market, 1);
+        }
+        equity -= owedFunding;
+        AccountRecord.MIN_POSITION_VALUE.add(account, -owedFunding);
+        AccountRecord.EQUITY_BOUNDS_VERSION.set(account, markets.getEnvelopeVersion());
+    }
+
+    /** Adds a position to the account's equity and maintenance bounds ({@code factor} 1), or takes it out (-1). */
+    static void addToBounds(long account, long position, Market market, int factor) {
+        int lots = PositionRecord.LOTS.get(position);
+        int adverseMarkTicks = lots > 0 ? market.getMinMarkTicks() : market.getMaxMarkTicks();
+        long minValue = market.getNotional(lots, adverseMarkTicks) - PositionRecord.COST.get(position);
+        AccountRecord.MIN_POSITION_VALUE.add(account, factor * minValue);
+        AccountRecord.MAX_MAINTENANCE_MARGIN.add(
+                account, factor * market.computeMaintenanceMargin(lots, market.getMaxMarkTicks()));
+    }
+
+    /** Returns the exact initial margin in O(markets), and renews the account's bound of it. */
+    public long computeInitialMargin(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        long initialMargin = 0;
+        long maxInitialMargin = 0;
+        for (int i = 0, count = collectExposedPositions(accountId); i < count; i++) {
+            long position = exposedPositions[i];
+            Market market = markets.getMarket(PositionRecord.MARKET_ID.get(position));
+            long exposureLots = getExposureLots(position, Sides.BUY, 0);
+            PositionRecord.RESERVED_LOTS.set(position, exposureLots);
+            initialMargin += market.computeMargin(exposureLots, market.getMarkTicks());
+            maxInitialMargin += market.computeMargin(exposureLots, market.getMaxMarkTicks());
+        }
+        AccountRecord.MAX_INITIAL_MARGIN.set(account, maxInitialMargin);
+        AccountRecord.INITIAL_MARGIN_BOUND_VERSION.set(account, markets.getEnvelopeVersion());
+        return initialMargin;
+    }
+
+    /** Must follow every rise of a position's exposure. A fall may be left out: the bound only gets looser. */
+    public static void reserveExposure(long account, long position, Market market) {
+        reserveLots(account, position, market, getExposureLots(position, Sides.BUY, 0));
+    }
+
+    /** Returns whether the account's equity covers its initial margin with {@code addedLots} more open on a side. */
+    public boolean canAddOpenLots(long account, long position, Market market, int side, long addedLots) {
+        long oldLots = getExposureLots(position, side, 0);
+        long newLots = getExposureLots(position, side, addedLots);
+        if (newLots <= oldLots) {
+            return true;
+        }
+        reserveLots(account, position, market, newLots);
+        if (AccountRecord.INITIAL_MARGIN_BOUND_VERSION.get(account) == markets.getEnvelopeVersion()
+                && getMinEquity(account) >= AccountRecord.MAX_INITIAL_MARGIN.get(account)) {
+            return true;
+        }
+        prefetchPositions(account);
+        int markTicks = market.getMarkTicks();
+        long addedMargin = market.computeMargin(newLots, markTicks) - market.computeMargin(oldLots, markTicks);
+        evaluateAccount(account);
+        return addedMargin == 0 || equity >= computeInitialMargin(account) + addedMargin;
+    }
+
+    public boolean hasPositiveEquity(long account) {
+        if (getMinEquity(account) > 0) {
+            return true;
+        }
+        evaluateAccount(account);
+        return equity > 0;
+    }
+
+    /** Returns whether current bounds show {@code equity >= MM}. */
+    public boolean hasSafeBounds(long account) {
+        return AccountRecord.EQUITY_BOUNDS_VERSION.get(account) == markets.getEnvelopeVersion()
+                && getMinEquity(account) >= AccountRecord.MAX_MAINTENANCE_MARGIN.get(account);
+    }
+
+    /** Returns whether {@code equity >= MM}. If it returns false, the exact values are this account's. */
+    public boolean meetsMaintenanceMargin(long account) {
+        if (hasSafeBounds(account)) {
+            return true;
+        }
+        evaluateAccount(account);
+        return equity >= maintenanceMargin;
+    }
+
+    /**
+     * The fill check of the party on {@code side}. A dry run passes the changes of lots and equity from the fills that it
+     * has simulated for this position; otherwise both are 0.
+     */
+    public boolean passesFillCheck(
+            Trade trade, long position, int side, long fee, int pendingLots, long pendingEquity) {
+        Market market = trade.market;
+        long account = accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position));
+        int storedLots = PositionRecord.LOTS.get(position);
+        int oldLots = storedLots + pendingLots;
+        long newLots = oldLots + (long) Sides.getSign(side) * trade.lots;
+        boolean isReducing = trade.lots <= Sides.getReducibleLots(oldLots, side);
+        if (!isReducing && Math.abs(newLots) > MarketRecord.MAX_POSITION_LOTS.get(market.record)) {
+            return false;
+        }
+        long equityChange = trade.computeEquityChange(side) - fee;
+        int markTicks = market.getMarkTicks();
+        long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
+        long minEquity = getMinEquity(account) + pendingEquity + equityChange;
+        boolean needsFullCollateral =
+                !isReducing && !market.hasFreshIndex(state.getNowMs()) && state.hasRules(RulesVersion.V3);
+        if (!needsFullCollateral
+                && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
+                && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
+            return true;
+        }
+        evaluateAccount(account);
+        long otherMargin = maintenanceMargin - market.computeMaintenanceMargin(storedLots, markTicks);
+        long oldEquity = equity + pendingEquity;
+        long newEquity = oldEquity + equityChange;
+        long oldMargin = otherMargin + market.computeMaintenanceMargin(oldLots, markTicks);
+        long newMargin = otherMargin + newPositionMargin;
+        if (isReducing) {
+            return newEquity >= 0 && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
+        }
+        if (needsFullCollateral
+                && newEquity
+                        < computeNonLiveNotional(account)
+                                + market.getNotional(Math.abs(newLots) - Math.abs(storedLots), markTicks)) {
+            return false;
+        }
+        return 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;
+    }
+
+    /** Returns the withdrawable amount of the account that was evaluated last. */
+    public long computeWithdrawable(long account, long initialMargin) {
+        long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));
+        if (state.hasRules(RulesVersion.V3)) {
+            retained = Math.max(retained, computeNonLiveNotional(account));
+        }
+        long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
+        return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
+    }
+
+    /** Returns the least equity after a reducing fill: an account under its margin must keep its ratio to it. */
+    private long computeRequiredEquity(long oldEquity, long oldMargin, long newMargin) {
+        if (oldEquity >= oldMargin) {
+            return newMargin;
+        }
+        if (!state.hasRules(RulesVersion.V3)) {
+            return newMargin + oldEquity - oldMargin;
+        }
+        return oldEquity <= 0 ? 0 : Arithmetic.multiplyDivideUp(oldEquity, newMargin, oldMargin);
+    }
+
+    /** Returns the notional of the positions that cannot be liquidated now, and therefore get no leverage. */
+    private long computeNonLiveNotional(long account) {
+        long notional = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = markets.getMarket(marketId);
+            if (!market.isLive(state.getNowMs())) {
+                int lots =
+                        PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
+                notional += market.getNotional(Math.abs(lots), market.getMarkTicks());
+            }
+        }
+        return notional;
+    }
+
+    /** Lists the positions that have or have reserved an exposure. It has no branch, so that the cache misses overlap. */
+    private int collectExposedPositions(int accountId) {
+        int count = 0;
+        for (int marketId = 1, maxMarketId = markets.getMaxMarketId(); marketId <= maxMarketId; marketId++) {
+            long position = accounts.getPosition(accountId, marketId);
+            long usedBits = PositionRecord.LOTS.get(position)
+                    | PositionRecord.RESERVED_LOTS.get(position)
+                    | PositionRecord.getOpenLots(position, Sides.BUY)
+                    | PositionRecord.getOpenLots(position, Sides.SELL);
+            exposedPositions[count] = position;
+            count += (int) ((usedBits | -usedBits) >>> 63);
+        }
+        return count;
+    }
+
+    private long getMinEquity(long account) {
+        if (AccountRecord.EQUITY_BOUNDS_VERSION.get(account) != markets.getEnvelopeVersion()) {
+            accounts.prefetchDirectory(account);
+            accounts.prefetchNonzeroPositions(account);
+            evaluateAccount(account);
+        }
+        return AccountRecord.CASH.get(account) + AccountRecord.MIN_POSITION_VALUE.get(account);
+    }
+
+    private static void reserveLots(long account, long position, Market market, long exposureLots) {
+        long reservedLots = PositionRecord.RESERVED_LOTS.get(position);
+        if (exposureLots > reservedLots) {
+            int markTicks = market.getMaxMarkTicks();
+            AccountRecord.MAX_INITIAL_MARGIN.add(
+                    account,
+                    market.computeMargin(exposureLots, markTicks) - market.computeMargin(reservedLots, markTicks));
+            PositionRecord.RESERVED_LOTS.set(position, exposureLots);
+        }
+    }
+
+    /** Returns the larger absolute position that filling all orders of one side would give. */
+    private static long getExposureLots(long position, int side, long addedLots) {
+        long lots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position);
+        return Math.max(
+                PositionRecord.getOpenLots(position, side) + addedLots + lots,
+                PositionRecord.getOpenLots(position, Sides.getOpposite(side)) - lots);
+    }
+}

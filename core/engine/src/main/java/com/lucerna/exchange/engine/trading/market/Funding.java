@@ -1,0 +1,123 @@
+package com.lucerna.exchange.engine.trading.market;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+
+/** Samples premiums and advances each market's funding index. Positions settle lazily, in {@code Ledger}. */
+public final class Funding {
+    private static final int V2_IMPACT_LEVEL_COUNT = 16;
+    /** Traders control the premium, so one payment must be well within the maintenance margin. */
+    private static final int MARGIN_PER_MAX_RATE = 4;
+
+    private static final long MAX_PREMIUM_PPB = 100_000_000;
+    private static final long INTEREST_PPB = 100_000;
+    private static final long MAX_INTEREST_ADJUSTMENT_PPB = 500_000;
+    private static final long RATE_PERIOD_MS = 28_800_000;
+    private static final long MAX_INDEX_PER_PRICE_TICK = 250_000_000;
+
+    private final ExchangeState state;
+    private final GainHold hold;
+    private final EventWriter events;
+
+    public Funding(ExchangeState state, GainHold hold, EventWriter events) {
+        this.hold = hold;
+        this.state = state;
+        this.events = events;
+    }
+
+    /** Adds a sample to a writable market, if it has scheduled funding. */
+    void samplePremium(Market market, long indexTicks) {
+        if (MarketRecord.FUNDING_INTERVAL_MS.get(market.record) > 0) {
+            long premiumTicks = Math.max(0, findImpactPrice(market, Sides.BUY, indexTicks) - indexTicks)
+                    - Math.max(0, indexTicks - findImpactPrice(market, Sides.SELL, indexTicks));
+            long premiumPpb =
+                    Math.clamp(premiumTicks * Arithmetic.BILLION / indexTicks, -MAX_PREMIUM_PPB, MAX_PREMIUM_PPB);
+            MarketRecord.PREMIUM_SUM_PPB.add(market.record, premiumPpb);
+            MarketRecord.PREMIUM_COUNT.add(market.record, 1);
+        }
+    }
+
+    public void applyScheduledFunding() {
+        long nowMs = state.getNowMs();
+        if (state.markets.getNextFundingTimeMs() > nowMs) {
+            return;
+        }
+        for (Market market : state.markets.getListedMarkets()) {
+            long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
+            if (dueTimeMs != 0 && dueTimeMs <= nowMs) {
+                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(nowMs)) {
+                    applyRate(market, computeRatePpb(market));
+                }
+                restartInterval(market);
+            }
+        }
+        state.markets.updateNextFundingTime();
+    }
+
+    /** Clears the samples and schedules the next funding. The caller updates the earliest time of all markets. */
+    void restartInterval(Market market) {
+        long intervalMs = MarketRecord.FUNDING_INTERVAL_MS.get(market.record);
+        market.prepareWrite();
+        MarketRecord.NEXT_FUNDING_TIME_MS.set(
+                market.record, intervalMs == 0 ? 0 : (state.getNowMs() / intervalMs + 1) * intervalMs);
+        MarketRecord.PREMIUM_SUM_PPB.set(market.record, 0);
+        MarketRecord.PREMIUM_COUNT.set(market.record, 0);
+    }
+
+    public void applyRate(Market market, long ratePpb) {
+        long indexTicks = MarketRecord.INDEX_PRICE_TICKS.get(market.record);
+        long fundingIndex = MarketRecord.FUNDING_INDEX.get(market.record) + indexTicks * ratePpb;
+        if (indexTicks == 0
+                || Math.abs(fundingIndex)
+                        > MarketRecord.MAX_PRICE_TICKS.get(market.record) * MAX_INDEX_PER_PRICE_TICK) {
+            return;
+        }
+        market.prepareWrite();
+        hold.recordMove(market, -indexTicks * ratePpb);
+        state.markets.setFundingIndex(market, fundingIndex);
+        MarketRecord.FUNDING_RATE_PPB.set(market.record, ratePpb);
+        events.emitFundingEvent(market, ratePpb);
+        state.requestRiskScan();
+    }
+
+    private long computeRatePpb(Market market) {
+        long record = market.record;
+        long premiumPpb = MarketRecord.PREMIUM_SUM_PPB.get(record) / MarketRecord.PREMIUM_COUNT.get(record);
+        long periodRatePpb = premiumPpb
+                + Math.clamp(INTEREST_PPB - premiumPpb, -MAX_INTEREST_ADJUSTMENT_PPB, MAX_INTEREST_ADJUSTMENT_PPB);
+        long maxRatePpb = 1000L * MarketRecord.MAX_FUNDING_RATE_PPM.get(record);
+        if (state.hasRules(RulesVersion.V3)) {
+            maxRatePpb = Math.min(maxRatePpb, 1000L * market.getMinMarginPpm() / MARGIN_PER_MAX_RATE);
+        }
+        return Math.clamp(
+                periodRatePpb * MarketRecord.FUNDING_INTERVAL_MS.get(record) / RATE_PERIOD_MS, -maxRatePpb, maxRatePpb);
+    }
+
+    /** Returns the impact price if it is better than the index. A worse one adds no premium, so the walk ends there. */
+    private long findImpactPrice(Market market, int side, long indexTicks) {
+        BookSide book = market.getBook(side);
+        long missingNotional = MarketRecord.IMPACT_NOTIONAL.get(market.record);
+        int levelId = book.getBestLevelId();
+        int maxLevelCount = state.hasRules(RulesVersion.V3) ? Integer.MAX_VALUE : V2_IMPACT_LEVEL_COUNT;
+        for (int i = 0; i < maxLevelCount && levelId != BookSide.NO_LEVEL; i++) {
+            int priceTicks = book.getPriceTicks(levelId);
+            if (book.isWorsePrice(priceTicks, (int) indexTicks)) {
+                break;
+            }
+            // A level's notional can exceed 64 bits, so the comparison is in lots.
+            if (book.getTotalLots(levelId) >= Math.ceilDiv(missingNotional, market.getNotional(1, priceTicks))) {
+                return priceTicks;
+            }
+            missingNotional -= market.getNotional(book.getTotalLots(levelId), priceTicks);
+            levelId = book.findNextLevelId(levelId);
+        }
+        return indexTicks;
+    }
+}

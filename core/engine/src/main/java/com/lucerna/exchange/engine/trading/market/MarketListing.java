@@ -1,0 +1,149 @@
+package com.lucerna.exchange.engine.trading.market;
+
+import static com.lucerna.exchange.engine.state.Arithmetic.isInRange;
+
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a market or replaces its parameters. */
+public final class MarketListing {
+    private static final int MAX_FEE_PPM = 10_000;
+    private static final int MAX_SMALL_RATE_PPM = 50_000;
+    private static final int MIN_INITIAL_MARGIN_PPM = 1_000;
+    private static final long MIN_FUNDING_INTERVAL_MS = 1_000;
+    private static final long MAX_FUNDING_INTERVAL_MS = 28_800_000;
+    private static final long MAX_INDEX_TIMEOUT_MS = 86_400_000;
+
+    private final ExchangeState state;
+    private final Funding funding;
+
+    public MarketListing(ExchangeState state, Funding funding) {
+        this.state = state;
+        this.funding = funding;
+    }
+
+    public ResultCode setMarket(SetMarketDecoder command) {
+        byte[] symbol = new byte[SetMarketDecoder.symbolLength()];
+        command.getSymbol(symbol, 0);
+        if (!isInRange(command.marketId(), 1, EngineLimits.MAX_MARKET_ID)
+                || !isAvailableSymbol(symbol, command.marketId())
+                || !hasValidRanges(command)
+                || !hasValidTiers(command.tiers())) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        Market market = state.markets.findMarket(command.marketId());
+        int maxPriceTicks = selectMaxPrice(command, market);
+        if (maxPriceTicks == 0) {
+            return ResultCode.INVALID_PARAMETER;
+        }
+        if (market == null) {
+            long record = state.markets.table.allocateRecord();
+            MarketRecord.MARKET_ID.set(record, command.marketId());
+            MarketRecord.TICK_SIZE_NANOS.set(record, command.tickSizeNanos());
+            MarketRecord.LOT_SIZE_NANOS.set(record, command.lotSizeNanos());
+            MarketRecord.MAX_PRICE_TICKS.set(record, maxPriceTicks);
+            market = state.markets.addMarket(record);
+        }
+        market.prepareWrite();
+        MarketRecord.SYMBOL.set(market.record, symbol);
+        storeParameters(command.sbeRewind(), market.record);
+        if (command.fundingIntervalMs() != MarketRecord.FUNDING_INTERVAL_MS.get(market.record)) {
+            MarketRecord.FUNDING_INTERVAL_MS.set(market.record, command.fundingIntervalMs());
+            funding.restartInterval(market);
+        }
+        state.markets.reloadParameters(market);
+        state.requestRiskScan();
+        return ResultCode.OK;
+    }
+
+    /** Returns the market's highest price, or 0 if the sizes and limits that determine it are invalid. */
+    private static int selectMaxPrice(SetMarketDecoder command, @Nullable Market market) {
+        long unit = MarketRecord.computeUnit(command.tickSizeNanos(), command.lotSizeNanos());
+        if (unit == 0) {
+            return 0;
+        }
+        long limitTicks = Math.min(Integer.MAX_VALUE, EngineLimits.MAX_NOTIONAL / unit / command.maxPositionLots());
+        long defaultTicks = market == null ? limitTicks : MarketRecord.MAX_PRICE_TICKS.get(market.record);
+        long maxPriceTicks = command.maxPriceTicks() == 0 ? defaultTicks : command.maxPriceTicks();
+        boolean keepsFixedValues = market == null
+                || (maxPriceTicks == defaultTicks
+                        && command.tickSizeNanos() == MarketRecord.TICK_SIZE_NANOS.get(market.record)
+                        && command.lotSizeNanos() == MarketRecord.LOT_SIZE_NANOS.get(market.record));
+        return keepsFixedValues && isInRange(maxPriceTicks, 1, limitTicks) ? (int) maxPriceTicks : 0;
+    }
+
+    private boolean isAvailableSymbol(byte[] symbol, int marketId) {
+        int length = 0;
+        while (length < symbol.length && isInRange(symbol[length], 0x21, 0x7E)) {
+            length++;
+        }
+        boolean isPadded = Arrays.equals(symbol, Arrays.copyOf(Arrays.copyOf(symbol, length), symbol.length));
+        return length > 0
+                && isPadded
+                && Arrays.stream(state.markets.getListedMarkets())
+                        .noneMatch(other ->
+                                other.id != marketId && Arrays.equals(symbol, MarketRecord.SYMBOL.get(other.record)));
+    }
+
+    private static boolean hasValidRanges(SetMarketDecoder command) {
+        return isInRange(command.maxOrderLots(), 1, command.maxPositionLots())
+                && command.maxPositionLots() <= Integer.MAX_VALUE
+                && isInRange(command.takerFeePpm(), 0, MAX_FEE_PPM)
+                && isInRange(command.makerFeePpm(), -command.takerFeePpm(), MAX_FEE_PPM)
+                && isInRange(command.priceBandPpm(), 0, Arithmetic.MILLION)
+                && isInRange(command.liquidationSlippagePpm(), 0, Arithmetic.MILLION)
+                && isInRange(command.liquidationPenaltyPpm(), 0, MAX_SMALL_RATE_PPM)
+                && isInRange(command.maxFundingRatePpm(), 0, MAX_SMALL_RATE_PPM)
+                && isInRange(command.maxBasisPpm(), 0, MAX_SMALL_RATE_PPM)
+                && (command.fundingIntervalMs() == 0
+                        || isInRange(command.fundingIntervalMs(), MIN_FUNDING_INTERVAL_MS, MAX_FUNDING_INTERVAL_MS))
+                && isInRange(command.indexTimeoutMs(), 0, MAX_INDEX_TIMEOUT_MS)
+                && isInRange(command.minSourceCount(), 0, EngineLimits.MAX_PRICE_SOURCES)
+                && isInRange(command.impactNotional(), 0, EngineLimits.MAX_NOTIONAL)
+                && command.maxOpenInterestLots() >= 0;
+    }
+
+    private static boolean hasValidTiers(SetMarketDecoder.TiersDecoder tiers) {
+        boolean isValid = isInRange(tiers.count(), 1, EngineLimits.MAX_TIERS);
+        long previousNotional = -1;
+        int previousPpm = MIN_INITIAL_MARGIN_PPM;
+        while (isValid && tiers.hasNext()) {
+            long maxNotional = previousNotional < 0 ? 0 : EngineLimits.MAX_NOTIONAL;
+            isValid = isInRange(tiers.next().minNotional(), previousNotional + 1, maxNotional)
+                    && isInRange(tiers.initialMarginPpm(), previousPpm, Arithmetic.MILLION);
+            previousNotional = tiers.minNotional();
+            previousPpm = tiers.initialMarginPpm();
+        }
+        return isValid;
+    }
+
+    private static void storeParameters(SetMarketDecoder command, long record) {
+        MarketRecord.MAKER_FEE_PPM.set(record, command.makerFeePpm());
+        MarketRecord.TAKER_FEE_PPM.set(record, command.takerFeePpm());
+        MarketRecord.PRICE_BAND_PPM.set(record, command.priceBandPpm());
+        MarketRecord.LIQUIDATION_SLIPPAGE_PPM.set(record, command.liquidationSlippagePpm());
+        MarketRecord.LIQUIDATION_PENALTY_PPM.set(record, command.liquidationPenaltyPpm());
+        MarketRecord.MAX_FUNDING_RATE_PPM.set(record, command.maxFundingRatePpm());
+        MarketRecord.INDEX_TIMEOUT_MS.set(record, command.indexTimeoutMs());
+        MarketRecord.IMPACT_NOTIONAL.set(record, command.impactNotional());
+        MarketRecord.MAX_ORDER_LOTS.set(record, (int) command.maxOrderLots());
+        MarketRecord.MAX_POSITION_LOTS.set(record, (int) command.maxPositionLots());
+        MarketRecord.MAX_OPEN_INTEREST_LOTS.set(record, command.maxOpenInterestLots());
+        MarketRecord.MAX_BASIS_PPM.set(record, command.maxBasisPpm());
+        MarketRecord.MIN_SOURCE_COUNT.set(record, command.minSourceCount());
+        SetMarketDecoder.TiersDecoder tiers = command.tiers();
+        MarketRecord.TIER_COUNT.set(record, tiers.count());
+        for (MarketRecord.Tier tier : MarketRecord.TIERS) {
+            boolean isUsed = tiers.hasNext();
+            tier.minNotional().set(record, isUsed ? tiers.next().minNotional() : 0);
+            tier.initialMarginPpm().set(record, isUsed ? tiers.initialMarginPpm() : 0);
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package com.lucerna.exchange.engine.trading.market;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.Arrays;
+
+/** Turns the reports of price sources into index and mark prices. */
+public final class PriceOracle {
+    private static final int MILLITICKS_PER_TICK = 1_000;
+    private static final int BASIS_SMOOTHING_DIVISOR = 8;
+    /** Traders control the basis, so its whole range must be well within the maintenance margin. */
+    private static final int MARGIN_PER_MAX_BASIS = 10;
+
+    private final ExchangeState state;
+    private final Funding funding;
+    private final GainHold hold;
+    private final EventWriter events;
+    private final int[] freshPrices = new int[EngineLimits.MAX_PRICE_SOURCES];
+
+    public PriceOracle(ExchangeState state, Funding funding, GainHold hold, EventWriter events) {
+        this.hold = hold;
+        this.state = state;
+        this.funding = funding;
+        this.events = events;
+    }
+
+    public ResultCode reportPrices(int keyId, ReportPricesDecoder report, CommandResult result) {
+        ReportPricesDecoder.PricesDecoder prices = report.prices();
+        if (prices.count() > EngineLimits.MAX_MARKET_ID) {
+            return ResultCode.MALFORMED;
+        }
+        ResultCode code = ResultCode.OK;
+        int acceptedCount = 0;
+        while (prices.hasNext()) {
+            Market market = state.markets.findMarket(prices.next().marketId());
+            if (market != null && market.isValidPrice(prices.priceTicks())) {
+                if (!market.isRetired()) {
+                    market.prepareWrite();
+                    storeSource(market.record, keyId, (int) prices.priceTicks());
+                    updatePrices(market);
+                }
+                acceptedCount++;
+            } else if (code == ResultCode.OK) {
+                code = market == null ? ResultCode.UNKNOWN_MARKET : ResultCode.INVALID_PRICE;
+            }
+        }
+        result.setValue(acceptedCount);
+        return code;
+    }
+
+    /** Returns whether the mark ignores the index, so that positions that cannot be liquidated neither gain nor lose. */
+    boolean isMarkFrozen(Market market) {
+        return !market.hasMode(MarketMode.OPEN)
+                && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0
+                && state.hasRules(RulesVersion.V3);
+    }
+
+    /** Moves the mark of a writable market that has reopened to its index. */
+    void unfreezeMark(Market market) {
+        moveMark(market, computeMarkTicks(market), true);
+    }
+
+    /** Sets the index and the mark of a writable market, and drops its sources and its basis. 0 means no price. */
+    void fixPrice(Market market, int priceTicks) {
+        while (MarketRecord.SOURCE_COUNT.get(market.record) > 0) {
+            removeSource(market.record, 0);
+        }
+        MarketRecord.BASIS_MILLITICKS.set(market.record, 0);
+        MarketRecord.INDEX_PRICE_TICKS.set(market.record, priceTicks);
+        moveMark(market, priceTicks, true);
+    }
+
+    public void dropSources(int keyId) {
+        for (Market market : state.markets.getListedMarkets()) {
+            int sourceIndex = findSource(market.record, keyId);
+            if (sourceIndex >= 0) {
+                market.prepareWrite();
+                removeSource(market.record, sourceIndex);
+            }
+        }
+    }
+
+    private void storeSource(long record, int keyId, int priceTicks) {
+        int index = findSource(record, keyId);
+        if (index < 0) {
+            if (MarketRecord.SOURCE_COUNT.get(record) == EngineLimits.MAX_PRICE_SOURCES) {
+                removeSource(record, findOldestSource(record));
+            }
+            index = MarketRecord.SOURCE_COUNT.add(record, 1) - 1;
+            for (; index > 0 && MarketRecord.SOURCES.get(index - 1).keyId().get(record) > keyId; index--) {
+                copySource(record, index - 1, index);
+            }
+        }
+        setSource(record, index, keyId, priceTicks, state.getNowMs());
+    }
+
+    private void updatePrices(Market market) {
+        long record = market.record;
+        long nowMs = state.getNowMs();
+        int freshCount = 0;
+        for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(record); i++) {
+            MarketRecord.Source source = MarketRecord.SOURCES.get(i);
+            if (market.isFresh(source.timeMs().get(record), nowMs)) {
+                freshPrices[freshCount++] = source.priceTicks().get(record);
+            }
+        }
+        if (freshCount < MarketRecord.MIN_SOURCE_COUNT.get(record)) {
+            return;
+        }
+        Arrays.sort(freshPrices, 0, freshCount);
+        long indexTicks = ((long) freshPrices[(freshCount - 1) / 2] + freshPrices[freshCount / 2]) / 2;
+        boolean wasFresh = market.hasFreshIndex(nowMs);
+        MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
+        MarketRecord.INDEX_TIME_MS.set(record, nowMs);
+        long maxBasisTicks = computeMaxBasisTicks(market);
+        if (market.hasMode(MarketMode.OPEN) && nowMs / 1000 > MarketRecord.LAST_SAMPLE_SECOND.get(record)) {
+            MarketRecord.LAST_SAMPLE_SECOND.set(record, nowMs / 1000);
+            sampleBasis(market, indexTicks, maxBasisTicks);
+            funding.samplePremium(market, indexTicks);
+        }
+        int markTicks = isMarkFrozen(market) ? market.getMarkTicks() : computeMarkTicks(market);
+        if (markTicks != market.getMarkTicks() || !wasFresh) {
+            state.requestRiskScan();
+        }
+        moveMark(market, markTicks, !wasFresh);
+        events.emitPriceEvent(market);
+    }
+
+    /** After a pause of liquidations any move can create a deficit, because accounts may be under their margin already. */
+    private void moveMark(Market market, int markTicks, boolean isAfterPause) {
+        hold.recordMove(market, (markTicks - market.getMarkTicks()) * Arithmetic.BILLION);
+        if (isAfterPause
+                && markTicks != market.getMarkTicks()
+                && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
+            hold.holdForNextScan();
+        }
+        state.markets.setMarkTicks(market, markTicks);
+    }
+
+    private int computeMarkTicks(Market market) {
+        long maxBasisTicks = computeMaxBasisTicks(market);
+        long basisTicks = MarketRecord.BASIS_MILLITICKS.get(market.record) / MILLITICKS_PER_TICK;
+        return market.clampPrice(MarketRecord.INDEX_PRICE_TICKS.get(market.record)
+                + Math.clamp(basisTicks, -maxBasisTicks, maxBasisTicks));
+    }
+
+    private long computeMaxBasisTicks(Market market) {
+        int maxBasisPpm = MarketRecord.MAX_BASIS_PPM.get(market.record);
+        if (state.hasRules(RulesVersion.V3)) {
+            maxBasisPpm = Math.min(maxBasisPpm, market.getMinMarginPpm() / MARGIN_PER_MAX_BASIS);
+        }
+        return Arithmetic.scalePpmDown(MarketRecord.INDEX_PRICE_TICKS.get(market.record), maxBasisPpm);
+    }
+
+    private static void sampleBasis(Market market, long indexTicks, long maxBasisTicks) {
+        BookSide bids = market.getBook(Sides.BUY);
+        BookSide asks = market.getBook(Sides.SELL);
+        long sample = 0;
+        if (bids.getOrderCount() > 0 && asks.getOrderCount() > 0) {
+            long doubleMidTicks =
+                    (long) bids.getPriceTicks(bids.getBestLevelId()) + asks.getPriceTicks(asks.getBestLevelId());
+            long limit = MILLITICKS_PER_TICK * maxBasisTicks;
+            sample = Math.clamp(MILLITICKS_PER_TICK * (doubleMidTicks - 2 * indexTicks) / 2, -limit, limit);
+        }
+        long basis = MarketRecord.BASIS_MILLITICKS.get(market.record);
+        MarketRecord.BASIS_MILLITICKS.add(market.record, (sample - basis) / BASIS_SMOOTHING_DIVISOR);
+    }
+
+    private static int findSource(long record, int keyId) {
+        int index = MarketRecord.SOURCE_COUNT.get(record) - 1;
+        while (index >= 0 && MarketRecord.SOURCES.get(index).keyId().get(record) != keyId) {
+            index--;
+        }
+        return index;
+    }
+
+    /** Sources are sorted by key id, so the first of equally old ones has the lowest. */
+    private static int findOldestSource(long record) {
+        int oldestIndex = 0;
+        for (int i = 1; i < MarketRecord.SOURCE_COUNT.get(record); i++) {
+            if (MarketRecord.SOURCES.get(i).timeMs().get(record)
+                    < MarketRecord.SOURCES.get(oldestIndex).timeMs().get(record)) {
+                oldestIndex = i;
+            }
+        }
+        return oldestIndex;
+    }
+
+    private static void removeSource(long record, int index) {
+        int lastIndex = MarketRecord.SOURCE_COUNT.add(record, -1);
+        for (int i = index; i < lastIndex; i++) {
+            copySource(record, i + 1, i);
+        }
+        setSource(record, lastIndex, 0, 0, 0);
+    }
+
+    private static void copySource(long record, int fromIndex, int toIndex) {
+        MarketRecord.Source from = MarketRecord.SOURCES.get(fromIndex);
+        setSource(
+                record,
+                toIndex,
+                from.keyId().get(record),
+                from.priceTicks().get(record),
+                from.timeMs().get(record));
+    }
+
+    private static void setSource(long record, int index, int keyId, int priceTicks, long timeMs) {
+        MarketRecord.Source source = MarketRecord.SOURCES.get(index);
+        source.keyId().set(record, keyId);
+        source.priceTicks().set(record, priceTicks);
+        source.timeMs().set(record, timeMs);
+    }
+}

@@ -1,0 +1,116 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+
+/** The checks that a new, triggered or amended order passes directly before it executes. */
+public final class EntryChecks {
+    private final ExchangeState state;
+    private final Markets markets;
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+    private final FillOrKillCheck fillOrKill;
+
+    public EntryChecks(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
+        this.state = state;
+        markets = state.markets;
+        accounts = state.accounts;
+        this.margin = margin;
+        fillOrKill = new FillOrKillCheck(state, margin, result, budget);
+    }
+
+    /** Returns the first failure. It gives a market order its price, and cuts a reduce-only order's lots. */
+    ResultCode checkEntry(OrderRequest request, long position, Market market) {
+        int side = request.getSide();
+        int bandEdgeTicks = market.getBandEdgeTicks(side);
+        if (request.hasAttribute(OrderRecord.MARKET_ORDER)) {
+            request.priceTicks = bandEdgeTicks;
+        }
+        if (Sides.getSign(side) * (request.priceTicks - bandEdgeTicks) > 0) {
+            return ResultCode.PRICE_BAND;
+        }
+        boolean isReduceOnly = request.hasAttribute(OrderRecord.REDUCE_ONLY);
+        ResultCode code = isReduceOnly ? checkReduceOnly(request, position) : checkExposure(request, position, market);
+        if (code != ResultCode.OK) {
+            return code;
+        }
+        if (markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
+                && OrderRecord.canRest(request.attributes)) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        if (request.hasAttribute(OrderRecord.POST_ONLY)
+                && market.getBook(Sides.getOpposite(side)).isReachedBy(request.priceTicks)) {
+            return ResultCode.POST_ONLY_WOULD_CROSS;
+        }
+        long account = accounts.getAccount(request.accountId);
+        if (!isReduceOnly
+                && !margin.canAddOpenLots(account, position, market, side, request.lots - request.replacedLots)) {
+            return ResultCode.INSUFFICIENT_MARGIN;
+        }
+        boolean isFillOrKill = OrderRecord.unpackTimeInForce(request.attributes) == TimeInForce.FOK.value();
+        return isFillOrKill && !fillOrKill.wouldFill(request, position, market)
+                ? ResultCode.FILL_OR_KILL_UNFILLED
+                : ResultCode.OK;
+    }
+
+    /** The checks of a new order with a trigger, which holds no margin until it fires. */
+    ResultCode checkUntriggered(int accountId, long position) {
+        if (!state.hasRules(RulesVersion.V3)) {
+            return ResultCode.OK;
+        }
+        if (PositionRecord.UNTRIGGERED_COUNT.get(position) >= EngineLimits.MAX_UNTRIGGERED_ORDERS) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        return margin.hasPositiveEquity(accounts.getAccount(accountId))
+                ? ResultCode.OK
+                : ResultCode.INSUFFICIENT_MARGIN;
+    }
+
+    private ResultCode checkReduceOnly(OrderRequest request, long position) {
+        if (request.replacedLots > 0) {
+            // An amend has cut the quantity already, and the order has its slot among the reduce-only orders.
+            return ResultCode.OK;
+        }
+        int reducibleLots = Sides.getReducibleLots(PositionRecord.LOTS.get(position), request.getSide());
+        if (reducibleLots == 0) {
+            return ResultCode.REDUCE_ONLY_WOULD_INCREASE;
+        }
+        request.lots = Math.min(request.lots, reducibleLots);
+        int restingCount = 0;
+        long order = state.openOrders.findFirstReduceOnly(position, request.getSide());
+        for (; order != NO_RECORD; order = state.openOrders.findNextReduceOnly(order)) {
+            restingCount++;
+        }
+        boolean isOverLimit =
+                OrderRecord.canRest(request.attributes) && restingCount >= EngineLimits.MAX_REDUCE_ONLY_ORDERS;
+        return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
+    }
+
+    private static ResultCode checkExposure(OrderRequest request, long position, Market market) {
+        int side = request.getSide();
+        long exposureLots = (long) Sides.getSign(side) * PositionRecord.LOTS.get(position)
+                + PositionRecord.getOpenLots(position, side)
+                + request.lots
+                - request.replacedLots;
+        long maxOpenInterestLots = MarketRecord.MAX_OPEN_INTEREST_LOTS.get(market.record);
+        boolean isOverLimit = exposureLots > MarketRecord.MAX_POSITION_LOTS.get(market.record)
+                || (maxOpenInterestLots != 0
+                        && exposureLots > 0
+                        && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) >= maxOpenInterestLots);
+        return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
+    }
+}

@@ -1,0 +1,148 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.Trade;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+
+/** Runs the steps of {@link Matcher} without changing anything, to find whether an order would fill whole. */
+final class FillOrKillCheck {
+    private static final int TAKER = 0;
+    private static final int SLOT_BITS = 11;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final ExchangeState state;
+    private final MarginCalculator margin;
+    private final CommandResult result;
+    private final StepBudget budget;
+    private final Trade trade;
+    // For each party so far: its position, and the simulated changes of its lots and equity.
+    private final long[] positions = new long[StepBudget.MAX_ORDER_STEPS + 1];
+    private final int[] pendingLots = new int[positions.length];
+    private final long[] pendingEquities = new long[positions.length];
+    private int partyCount;
+    /** An open-addressed table of parties by position. An entry is valid only if {@link #partySlots} points back at it. */
+    private final int[] partyBySlot = new int[1 << SLOT_BITS];
+
+    private final int[] partySlots = new int[positions.length];
+    /** The live orders that the order's steps reach. */
+    private final long[] makers = new long[StepBudget.MAX_ORDER_STEPS];
+
+    private int makerCount;
+
+    FillOrKillCheck(ExchangeState state, MarginCalculator margin, CommandResult result, StepBudget budget) {
+        this.state = state;
+        this.margin = margin;
+        this.result = result;
+        this.budget = budget;
+        trade = new Trade();
+    }
+
+    /** If it returns false, it charges the command one step for each order within reach. */
+    boolean wouldFill(OrderRequest request, long takerPosition, Market market) {
+        // The first attempt reads only as many orders as cover the quantity, which is enough unless a maker drops out.
+        if (collectMakers(request, market, request.lots) >= request.lots) {
+            if (simulateSteps(request, takerPosition, market)) {
+                return true;
+            }
+            int triedCount = makerCount;
+            collectMakers(request, market, Long.MAX_VALUE);
+            if (makerCount > triedCount && simulateSteps(request, takerPosition, market)) {
+                return true;
+            }
+        }
+        result.setWorkCount(makerCount);
+        budget.chargeOrder(request.accountId, makerCount);
+        return false;
+    }
+
+    /** Lists the orders within reach until they have {@code neededLots}, and returns their lots. */
+    private long collectMakers(OrderRequest request, Market market, long neededLots) {
+        BookSide book = market.getBook(Sides.getOpposite(request.getSide()));
+        long nowMs = state.getNowMs();
+        long totalLots = 0;
+        makerCount = 0;
+        long maker = book.findFirstOrder(book.getBestLevelId());
+        for (int stepsLeft = budget.getStepLimit(request.accountId);
+                stepsLeft > 0 && totalLots < neededLots;
+                stepsLeft--) {
+            boolean isLapsed = maker != NO_RECORD && state.openOrders.isVoidedOrExpired(maker, nowMs);
+            if (isLapsed && state.hasRules(RulesVersion.V3)) {
+                maker = book.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);
+                isLapsed = false;
+            }
+            if (maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), request.priceTicks)) {
+                break;
+            }
+            if (!isLapsed) {
+                makers[makerCount++] = maker;
+                totalLots += OrderRecord.getRemainingLots(maker);
+            }
+            maker = book.findNextOrder(maker);
+        }
+        return totalLots;
+    }
+
+    private boolean simulateSteps(OrderRequest request, long takerPosition, Market market) {
+        partyCount = 0;
+        findParty(takerPosition);
+        int takerSide = request.getSide();
+        int makerSide = Sides.getOpposite(takerSide);
+        int remainingLots = request.lots;
+        for (int i = 0; i < makerCount && remainingLots > 0; i++) {
+            long maker = makers[i];
+            int party = findParty(state.openOrders.getPosition(maker));
+            if (party == TAKER) {
+                if (OrderRecord.unpackSelfTradeMode(request.attributes) != SelfTradeMode.CANCEL_MAKER.value()) {
+                    return false;
+                }
+                continue;
+            }
+            int makerLots =
+                    Matcher.getTradableLots(maker, PositionRecord.LOTS.get(positions[party]) + pendingLots[party]);
+            trade.setTerms(market, takerSide, OrderRecord.PRICE_TICKS.get(maker), Math.min(remainingLots, makerLots));
+            if (trade.lots > 0 && simulateFill(party, makerSide, trade.computeMakerFee())) {
+                if (!simulateFill(TAKER, takerSide, trade.computeTakerFee())) {
+                    return false;
+                }
+                remainingLots -= trade.lots;
+            }
+        }
+        return remainingLots == 0;
+    }
+
+    /** Returns whether the party passes the fill check, and if so records the fill. */
+    private boolean simulateFill(int party, int side, long fee) {
+        if (!margin.passesFillCheck(trade, positions[party], side, fee, pendingLots[party], pendingEquities[party])) {
+            return false;
+        }
+        pendingLots[party] += Sides.getSign(side) * trade.lots;
+        pendingEquities[party] += trade.computeEquityChange(side) - fee;
+        return true;
+    }
+
+    private int findParty(long position) {
+        int slot = (int) ((position * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
+        for (int party; (party = partyBySlot[slot]) < partyCount && partySlots[party] == slot; ) {
+            if (positions[party] == position) {
+                return party;
+            }
+            slot = (slot + 1) % partyBySlot.length;
+        }
+        partyBySlot[slot] = partyCount;
+        partySlots[partyCount] = slot;
+        positions[partyCount] = position;
+        pendingLots[partyCount] = 0;
+        pendingEquities[partyCount] = 0;
+        return partyCount++;
+    }
+}

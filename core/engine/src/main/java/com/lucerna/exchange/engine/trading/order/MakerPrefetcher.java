@@ -1,0 +1,112 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.memory.SequentialIdIndex;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+
+/** Walks the first orders of the books that aggressive orders will trade with, and loads what their fills need. */
+public final class MakerPrefetcher {
+    private static final int BOOK_COUNT = 2 * (EngineLimits.MAX_MARKET_ID + 1);
+
+    private final Markets markets;
+    private final OpenOrders openOrders;
+    private final SequentialIdIndex orderById;
+    private final long ordersAddress;
+
+    private final BookSide[] books;
+    /** For each taker, the maker order whose lines were requested last. */
+    private final long[] makers;
+
+    private final long[] remainingLots;
+
+    /** The takers of one book share a walk. An entry may be left over from an earlier window. */
+    private final int[] takerIndexByBookId = new int[BOOK_COUNT];
+
+    private int takerCount;
+
+    public MakerPrefetcher(ExchangeState state) {
+        markets = state.markets;
+        openOrders = state.openOrders;
+        orderById = state.knownOrders.orderById;
+        ordersAddress = state.knownOrders.table.getAddress();
+        books = new BookSide[BOOK_COUNT];
+        makers = new long[BOOK_COUNT];
+        remainingLots = new long[BOOK_COUNT];
+    }
+
+    public void addTaker(BookSide oppositeBook, int lots, long position) {
+        PositionRecord.prefetchBothLines(position);
+        int earlierIndex = takerIndexByBookId[oppositeBook.getId()];
+        if (earlierIndex < takerCount && books[earlierIndex].getId() == oppositeBook.getId()) {
+            remainingLots[earlierIndex] += lots;
+            return;
+        }
+        takerIndexByBookId[oppositeBook.getId()] = takerCount;
+        books[takerCount] = oppositeBook;
+        makers[takerCount] = NO_RECORD;
+        remainingLots[takerCount++] = lots;
+        markets.prefetchLevel(oppositeBook.getBestLevelId());
+    }
+
+    /** Takes up to {@code maxStageCount} steps of every walk. */
+    public void finishWalks(int maxStageCount) {
+        for (int i = 0; i < maxStageCount && takerCount > 0; i++) {
+            advanceTakers();
+        }
+        takerCount = 0;
+    }
+
+    /** Prefetches what a fill of each taker's present maker needs, and moves on to the next maker. */
+    public void advanceTakers() {
+        int keptCount = 0;
+        for (int i = 0; i < takerCount; i++) {
+            BookSide book = books[i];
+            long maker = makers[i];
+            long lots = remainingLots[i];
+            if (maker == NO_RECORD) {
+                maker = book.findFirstOrder(book.getBestLevelId());
+            } else {
+                prefetchFill(maker);
+                lots -= OrderRecord.getRemainingLots(maker);
+                maker = lots >= 0 ? book.findNextOrder(maker) : NO_RECORD;
+            }
+            if (maker != NO_RECORD) {
+                OrderRecord.prefetchBothLines(maker);
+                books[keptCount] = book;
+                makers[keptCount] = maker;
+                remainingLots[keptCount++] = lots;
+            }
+        }
+        takerCount = keptCount;
+    }
+
+    /**
+     * Prefetches for the two orders behind {@code maker}, which is about to trade. In a sweep that nothing prefetched, the
+     * misses of each fill then overlap the previous fill.
+     */
+    public void prefetchSuccessors(BookSide book, long maker) {
+        long nextMaker = book.findNextOrder(maker);
+        if (nextMaker != NO_RECORD) {
+            prefetchFill(nextMaker);
+            long thirdMaker = book.findNextOrder(nextMaker);
+            if (thirdMaker != NO_RECORD) {
+                OrderRecord.prefetchBothLines(thirdMaker);
+            }
+        }
+    }
+
+    private void prefetchFill(long maker) {
+        AccountRecord.prefetchBothLines(openOrders.getAccount(maker));
+        PositionRecord.prefetchBothLines(openOrders.getPosition(maker));
+        orderById.prefetchBucket(OrderRecord.ORDER_ID.get(maker));
+        PositionRecord.ORDERS.prefetchNeighbours(ordersAddress, maker);
+    }
+}

@@ -1,0 +1,69 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.SessionRecord;
+import com.lucerna.exchange.engine.state.Timers;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import java.util.Objects;
+
+/** Mass cancels by command, by dead-man switch and on disconnect. */
+public final class MassCancels {
+    private static final int MAX_TIMERS_PER_BATCH = 32;
+    private static final long MAX_TIMEOUT_MS = 86_400_000;
+
+    private final ExchangeState state;
+    private final OrderRemover remover;
+    private final CommandResult result;
+
+    public MassCancels(ExchangeState state, OrderRemover remover, CommandResult result) {
+        this.state = state;
+        this.remover = remover;
+        this.result = result;
+    }
+
+    public ResultCode cancelOrders(int accountId, MassCancelDecoder command) {
+        Market[] markets = state.markets.selectMarkets(command.marketId());
+        if (markets == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        result.setValue(remover.voidOrders(accountId, markets, command.side(), OrderReason.MASS_CANCEL));
+        return ResultCode.OK;
+    }
+
+    public ResultCode setDeadManSwitch(int accountId, SetDeadManSwitchDecoder command) {
+        if (state.markets.selectMarkets(command.marketId()) == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        if (command.timeoutMs() < 0 || command.timeoutMs() > MAX_TIMEOUT_MS) {
+            return ResultCode.INVALID_EXPIRY;
+        }
+        long deadlineMs = command.timeoutMs() == 0 ? 0 : state.getNowMs() + command.timeoutMs();
+        state.timers.setDeadManDeadline(state.accounts.claimPosition(accountId, command.marketId()), deadlineMs);
+        result.setValue(deadlineMs);
+        return ResultCode.OK;
+    }
+
+    public void fireDueTimers() {
+        Timers timers = state.timers;
+        for (int i = 0; i < MAX_TIMERS_PER_BATCH && timers.isDue(state.getNowMs()); i++) {
+            long owner = timers.getNextOwner();
+            if (timers.isNextDisconnectTimer()) {
+                timers.disarmDisconnectTimer(owner);
+                remover.voidAllOrders(SessionRecord.ACCOUNT_ID.get(owner), OrderReason.DISCONNECT);
+            } else {
+                timers.setDeadManDeadline(owner, 0);
+                Market[] markets =
+                        Objects.requireNonNull(state.markets.selectMarkets(PositionRecord.MARKET_ID.get(owner)));
+                remover.voidOrders(
+                        PositionRecord.ACCOUNT_ID.get(owner), markets, SideFilter.BOTH, OrderReason.DEAD_MAN_SWITCH);
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.Trade;
+import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import org.jspecify.annotations.Nullable;
+
+/** Executes an order against the book, and offers the parts of a step that a liquidation and a dry run share. */
+public final class Matcher {
+    private final ExchangeState state;
+    private final StepBudget budget;
+
+    private final long global;
+    private final OpenOrders openOrders;
+    private final MarginCalculator margin;
+    private final Ledger ledger;
+    private final OrderRemover remover;
+    private final EventWriter events;
+    private final CommandResult result;
+    private final Trade trade;
+    private final long[] counterpartyPositions = new long[StepBudget.MAX_ORDER_STEPS];
+    private int counterpartyCount;
+    private int stepCount;
+    /** The voided and expired orders that the order removed. Before rules version 3 they are steps. */
+    private int lapsedCount;
+
+    public Matcher(
+            ExchangeState state,
+            MarginCalculator margin,
+            Ledger ledger,
+            OrderRemover remover,
+            EventWriter events,
+            CommandResult result,
+            StepBudget budget) {
+        this.state = state;
+        this.budget = budget;
+        global = state.global;
+        trade = new Trade();
+        this.margin = margin;
+        this.ledger = ledger;
+        this.remover = remover;
+        this.events = events;
+        this.result = result;
+        openOrders = state.openOrders;
+    }
+
+    /**
+     * Executes a writable order that is not in the book, and returns the number of steps and lapsed orders.
+     *
+     * @param restReason the reason of the event if the order rests
+     * @param oldPriceTicks the price at which the feed still shows an amended order, or 0
+     */
+    int executeOrder(long order, Market market, OrderReason restReason, int oldPriceTicks) {
+        long position = openOrders.getPosition(order);
+        int attributes = OrderRecord.ATTRIBUTES.get(order);
+        BookSide oppositeBook = market.getBook(Sides.getOpposite(OrderRecord.unpackSide(attributes)));
+        int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        stepCount = 0;
+        lapsedCount = 0;
+        OrderReason closeReason = oppositeBook.isReachedBy(OrderRecord.PRICE_TICKS.get(order))
+                ? takeSteps(order, market, oppositeBook)
+                : null;
+        if (closeReason == null && OrderRecord.canRest(attributes)) {
+            restOrder(order, market, restReason);
+        } else {
+            closeTaker(
+                    order, market, closeReason == null ? OrderReason.UNFILLED_REMAINDER : closeReason, oldPriceTicks);
+        }
+        if (stepCount > 0 || (attributes & OrderRecord.REDUCE_ONLY) != 0) {
+            trimCounterparties(market);
+            remover.trimPosition(position, market);
+        }
+        result.setWorkCount(stepCount);
+        budget.chargeOrder(accountId, stepCount + lapsedCount);
+        return stepCount + lapsedCount;
+    }
+
+    /** Returns how many lots a maker order can trade if its position has {@code positionLots}. */
+    static int getTradableLots(long maker, int positionLots) {
+        int remainingLots = OrderRecord.getRemainingLots(maker);
+        return OrderRecord.hasAttribute(maker, OrderRecord.REDUCE_ONLY)
+                ? Math.min(remainingLots, Sides.getReducibleLots(positionLots, OrderRecord.getSide(maker)))
+                : remainingLots;
+    }
+
+    /**
+     * Sets the terms of a trade of at most {@code takerLots} with a maker order. If the maker cannot trade, it removes the
+     * order and returns false.
+     */
+    public boolean prepareTrade(Trade terms, long maker, Market market, int takerLots, long minMakerFee) {
+        long position = openOrders.getPosition(maker);
+        int makerSide = OrderRecord.getSide(maker);
+        int lots = Math.min(takerLots, getTradableLots(maker, PositionRecord.LOTS.get(position)));
+        terms.setTerms(market, Sides.getOpposite(makerSide), OrderRecord.PRICE_TICKS.get(maker), lots);
+        terms.makerFee = Math.max(minMakerFee, terms.computeMakerFee());
+        if (lots > 0 && margin.passesFillCheck(terms, position, makerSide, terms.makerFee, 0, 0)) {
+            return true;
+        }
+        remover.removeOrder(maker, market, lots == 0 ? OrderReason.REDUCE_ONLY : OrderReason.MARGIN);
+        return false;
+    }
+
+    /** Emits a prepared trade and books the maker's side of it. */
+    public void fillMaker(Trade terms, long maker, FillKind tradeKind, long takerOrderId) {
+        Market market = terms.market;
+        long position = openOrders.getPosition(maker);
+        long makerOrderId = OrderRecord.ORDER_ID.get(maker);
+        openOrders.fillOrder(maker, market, terms.lots, terms.priceTicks);
+        int remainingLots = OrderRecord.getRemainingLots(maker);
+        events.emitTradeEvent(terms, tradeKind, makerOrderId, takerOrderId, remainingLots);
+        MarketRecord.LAST_PRICE_TICKS.set(market.record, terms.priceTicks);
+        ledger.applyFill(
+                terms, position, Sides.getOpposite(terms.takerSide), FillKind.MAKER, makerOrderId, terms.makerFee);
+        int status = remainingLots == 0 ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_OPEN;
+        events.emitOrderEvent(maker, status, OrderReason.TRADED);
+        if (remainingLots == 0) {
+            openOrders.closeOrder(maker, market, status, OrderReason.TRADED);
+        }
+        addCounterparty(position);
+    }
+
+    public void addCounterparty(long position) {
+        counterpartyPositions[counterpartyCount++] = position;
+    }
+
+    /** Trims the positions that traded since the last call, in trade order. */
+    public void trimCounterparties(Market market) {
+        for (int i = 0; i < counterpartyCount; i++) {
+            remover.trimPosition(counterpartyPositions[i], market);
+        }
+        counterpartyCount = 0;
+    }
+
+    /** Returns the reason for which the order closes, or null if it has lots left and reaches no more orders. */
+    private @Nullable OrderReason takeSteps(long order, Market market, BookSide oppositeBook) {
+        int stepLimit = budget.getStepLimit(OrderRecord.ACCOUNT_ID.get(order));
+        long nowMs = GlobalRecord.TIME_MS.get(global);
+        do {
+            long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
+            if (openOrders.isVoidedOrExpired(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
+                if (lapsedCount < stepLimit) {
+                    lapsedCount++;
+                    remover.removeVoidedOrExpired(maker, market);
+                    continue;
+                }
+                maker = oppositeBook.getLiveOrders().findLiveOrderAfter(maker, openOrders, nowMs);
+                if (maker == Table.NO_RECORD
+                        || oppositeBook.isWorsePrice(
+                                OrderRecord.PRICE_TICKS.get(maker), OrderRecord.PRICE_TICKS.get(order))) {
+                    // The remainder cannot rest, because it would cross the lapsed orders that the feed still shows.
+                    return OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order)) ? OrderReason.MATCH_LIMIT : null;
+                }
+            }
+            if (stepCount == stepLimit) {
+                return OrderReason.MATCH_LIMIT;
+            }
+            stepCount++;
+            OrderReason stopReason = takeStep(order, maker, market);
+            if (stopReason != null) {
+                return stopReason;
+            }
+        } while (oppositeBook.isReachedBy(OrderRecord.PRICE_TICKS.get(order)));
+        return null;
+    }
+
+    private @Nullable OrderReason takeStep(long taker, long maker, Market market) {
+        if (openOrders.isVoidedOrExpired(maker, GlobalRecord.TIME_MS.get(global))) {
+            remover.removeVoidedOrExpired(maker, market);
+            return null;
+        }
+        if (OrderRecord.ACCOUNT_ID.get(maker) == OrderRecord.ACCOUNT_ID.get(taker)) {
+            int mode = OrderRecord.unpackSelfTradeMode(OrderRecord.ATTRIBUTES.get(taker));
+            if (mode != SelfTradeMode.CANCEL_TAKER.value()) {
+                remover.removeOrder(maker, market, OrderReason.SELF_TRADE);
+            }
+            return mode == SelfTradeMode.CANCEL_MAKER.value() ? null : OrderReason.SELF_TRADE;
+        }
+        if (!prepareTrade(trade, maker, market, OrderRecord.getRemainingLots(taker), Long.MIN_VALUE)) {
+            return null;
+        }
+        long position = openOrders.getPosition(taker);
+        long fee = trade.computeTakerFee();
+        if (!margin.passesFillCheck(trade, position, trade.takerSide, fee, 0, 0)) {
+            return OrderReason.MARGIN;
+        }
+        long takerOrderId = OrderRecord.ORDER_ID.get(taker);
+        fillMaker(trade, maker, FillKind.TAKER, takerOrderId);
+        openOrders.fillOrder(taker, market, trade.lots, trade.priceTicks);
+        ledger.applyFill(trade, position, trade.takerSide, FillKind.TAKER, takerOrderId, fee);
+        return OrderRecord.getRemainingLots(taker) == 0 ? OrderReason.TRADED : null;
+    }
+
+    private void restOrder(long order, Market market, OrderReason reason) {
+        if (OrderRecord.getStatus(order) == OrderRecord.STATUS_NONE) {
+            openOrders.openOrder(order, market, OrderRecord.STATUS_OPEN);
+        }
+        long priority = events.emitBookEvent(
+                market, BookAction.ADD, order, OrderRecord.PRICE_TICKS.get(order), OrderRecord.getRemainingLots(order));
+        OrderRecord.PRIORITY.set(order, priority);
+        openOrders.addToBook(order, market);
+        MarginCalculator.reserveExposure(openOrders.getAccount(order), openOrders.getPosition(order), market);
+        events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
+        result.describeOrder(order, OrderRecord.STATUS_OPEN);
+    }
+
+    private void closeTaker(long order, Market market, OrderReason reason, int oldPriceTicks) {
+        int status = reason == OrderReason.TRADED ? OrderRecord.STATUS_FILLED : OrderRecord.STATUS_CANCELLED;
+        if (oldPriceTicks != 0) {
+            events.emitBookEvent(market, BookAction.REMOVE, order, oldPriceTicks, 0);
+        }
+        events.emitOrderEvent(order, status, reason);
+        result.describeOrder(order, status);
+        openOrders.closeOrder(order, market, status, reason);
+    }
+}

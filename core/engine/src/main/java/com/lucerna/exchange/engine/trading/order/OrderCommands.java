@@ -1,0 +1,289 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.ClientOrderIds;
+import com.lucerna.exchange.engine.state.ConditionRecord;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.KnownOrders;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.Markets;
+import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+import com.lucerna.exchange.engine.trading.wire.WireFields;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+
+/** Places, cancels and amends orders. Each method takes the address of a well-formed message. */
+public final class OrderCommands {
+    private final ExchangeState state;
+    private final long global;
+    private final Markets markets;
+    private final Accounts accounts;
+    private final KnownOrders knownOrders;
+    private final OpenOrders openOrders;
+    private final InputBuffer input;
+    private final EntryChecks entryChecks;
+    private final Matcher matcher;
+    private final OrderRemover remover;
+    private final EventWriter events;
+    private final CommandResult result;
+    private final OrderRequest request = new OrderRequest();
+
+    // The conditions of the order that is being placed.
+    private int triggerKind;
+    private long triggerPriceTicks;
+    private long expireTimeMs;
+
+    public OrderCommands(
+            ExchangeState state,
+            InputBuffer input,
+            EntryChecks entryChecks,
+            Matcher matcher,
+            OrderRemover remover,
+            EventWriter events,
+            CommandResult result) {
+        this.state = state;
+        global = state.global;
+        markets = state.markets;
+        accounts = state.accounts;
+        this.input = input;
+        this.entryChecks = entryChecks;
+        this.matcher = matcher;
+        this.remover = remover;
+        this.events = events;
+        this.result = result;
+        knownOrders = state.knownOrders;
+        openOrders = state.openOrders;
+    }
+
+    /** Returns the account's known order that a message selects by its order id or its client order id. */
+    public static long findKnownOrder(KnownOrders orders, InputBuffer input, int accountId, long message) {
+        long orderId = WireFields.ORDER_ID.get(message);
+        if (orderId == 0) {
+            long clientOrderId = input.loadClientOrderId(message);
+            return clientOrderId == NO_RECORD ? NO_RECORD : orders.findByClientId(accountId, clientOrderId);
+        }
+        long order = orders.orderById.findRecord(orderId);
+        return order != NO_RECORD && OrderRecord.ACCOUNT_ID.get(order) == accountId ? order : NO_RECORD;
+    }
+
+    public ResultCode placeOrder(int accountId, long message) {
+        boolean isConditional = WireFields.TEMPLATE_ID.get(message) == PlaceConditionalOrderDecoder.TEMPLATE_ID;
+        triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
+        triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
+        expireTimeMs = isConditional ? WireFields.EXPIRE_TIME_MS.get(message) : 0;
+        int attributes = OrderRecord.packAttributes(
+                WireFields.SIDE.get(message),
+                WireFields.TIME_IN_FORCE.get(message),
+                WireFields.FLAGS.get(message),
+                WireFields.SELF_TRADE.get(message));
+        if ((attributes & OrderRecord.POST_ONLY) != 0 && !OrderRecord.canRest(attributes)) {
+            return ResultCode.MALFORMED;
+        }
+        long clientOrderId = NO_RECORD;
+        if (WireFields.hasText(message)) {
+            clientOrderId = input.loadClientOrderId(message);
+            if (clientOrderId == NO_RECORD) {
+                return ResultCode.INVALID_CLIENT_ORDER_ID;
+            }
+            long knownOrder = knownOrders.findByClientId(accountId, clientOrderId);
+            if (knownOrder != NO_RECORD) {
+                result.describeOrder(knownOrder, openOrders.getVisibleStatus(knownOrder));
+                return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
+            }
+            attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
+        }
+        Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
+        if (market == null) {
+            return ResultCode.UNKNOWN_MARKET;
+        }
+        ResultCode code = checkTerms(message, market, attributes);
+        if (code == ResultCode.OK) {
+            code = checkAccount(accountId, attributes);
+        }
+        return code == ResultCode.OK ? admitOrder(message, accountId, market, attributes, clientOrderId) : code;
+    }
+
+    public ResultCode cancelOrder(int accountId, long message) {
+        long order = findChangeableOrder(accountId, message);
+        if (order == NO_RECORD) {
+            return ResultCode.ORDER_NOT_OPEN;
+        }
+        result.describeOrder(order, OrderRecord.STATUS_CANCELLED);
+        remover.removeOrder(order, markets.getMarket(OrderRecord.MARKET_ID.get(order)), OrderReason.CANCEL_REQUESTED);
+        return ResultCode.OK;
+    }
+
+    public ResultCode amendOrder(int accountId, long message) {
+        long order = findChangeableOrder(accountId, message);
+        if (order == NO_RECORD) {
+            return ResultCode.ORDER_NOT_OPEN;
+        }
+        if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
+            return ResultCode.INVALID_TRIGGER;
+        }
+        Market market = markets.getMarket(OrderRecord.MARKET_ID.get(order));
+        if (!market.hasMode(MarketMode.OPEN) && !market.hasMode(MarketMode.POST_ONLY)) {
+            return ResultCode.MARKET_MODE;
+        }
+        long quantityLots = WireFields.AMEND_QUANTITY_LOTS.get(message);
+        if (quantityLots < 0 || quantityLots > MarketRecord.MAX_ORDER_LOTS.get(market.record)) {
+            return ResultCode.INVALID_QUANTITY;
+        }
+        long requestedTicks = WireFields.AMEND_PRICE_TICKS.get(message);
+        long priceTicks = requestedTicks == 0 ? OrderRecord.PRICE_TICKS.get(order) : requestedTicks;
+        if (!market.isValidPrice(priceTicks)) {
+            return ResultCode.INVALID_PRICE;
+        }
+        int newLots = quantityLots == 0
+                ? OrderRecord.getRemainingLots(order)
+                : (int) quantityLots - OrderRecord.FILLED_LOTS.get(order);
+        if (newLots <= 0) {
+            result.describeOrder(order, OrderRecord.STATUS_CANCELLED);
+            remover.removeOrder(order, market, OrderReason.AMENDED);
+            return ResultCode.OK;
+        }
+        return changeTerms(order, market, (int) priceTicks, newLots);
+    }
+
+    private ResultCode changeTerms(long order, Market market, int priceTicks, int requestedLots) {
+        long position = openOrders.getPosition(order);
+        int attributes = OrderRecord.ATTRIBUTES.get(order);
+        int oldPriceTicks = OrderRecord.PRICE_TICKS.get(order);
+        int oldLots = OrderRecord.getRemainingLots(order);
+        int lots = (attributes & OrderRecord.REDUCE_ONLY) == 0
+                ? requestedLots
+                : Math.min(
+                        requestedLots,
+                        Sides.getReducibleLots(PositionRecord.LOTS.get(position), OrderRecord.getSide(order)));
+        if (priceTicks == oldPriceTicks && lots <= oldLots) {
+            remover.reduceOrder(order, market, oldLots - lots, OrderReason.AMENDED);
+            result.describeOrder(order, OrderRecord.STATUS_OPEN);
+            return ResultCode.OK;
+        }
+        int modeAttributes = market.hasMode(MarketMode.POST_ONLY) ? OrderRecord.POST_ONLY : 0;
+        request.setTerms(OrderRecord.ACCOUNT_ID.get(order), attributes | modeAttributes, priceTicks, lots, oldLots);
+        ResultCode code = entryChecks.checkEntry(request, position, market);
+        if (code == ResultCode.OK) {
+            openOrders.removeFromBook(order, market);
+            knownOrders.table.prepareWrite(order);
+            OrderRecord.PRICE_TICKS.set(order, priceTicks);
+            OrderRecord.QUANTITY_LOTS.add(order, lots - oldLots);
+            matcher.executeOrder(order, market, OrderReason.AMENDED, oldPriceTicks);
+        }
+        return code;
+    }
+
+    private long findChangeableOrder(int accountId, long message) {
+        long order = findKnownOrder(knownOrders, input, accountId, message);
+        boolean isChangeable = order != NO_RECORD
+                && OrderRecord.isOpen(order)
+                && !openOrders.isVoidedOrExpired(order, GlobalRecord.TIME_MS.get(global));
+        return isChangeable ? order : NO_RECORD;
+    }
+
+    private ResultCode checkTerms(long message, Market market, int attributes) {
+        if (!market.hasMode(MarketMode.OPEN)
+                && !(market.hasMode(MarketMode.POST_ONLY) && (attributes & OrderRecord.POST_ONLY) != 0)) {
+            return ResultCode.MARKET_MODE;
+        }
+        if (WireFields.QUANTITY_LOTS.get(message) < 1
+                || WireFields.QUANTITY_LOTS.get(message) > MarketRecord.MAX_ORDER_LOTS.get(market.record)) {
+            return ResultCode.INVALID_QUANTITY;
+        }
+        if ((attributes & OrderRecord.MARKET_ORDER) == 0 && !market.isValidPrice(WireFields.PRICE_TICKS.get(message))) {
+            return ResultCode.INVALID_PRICE;
+        }
+        if ((attributes & OrderRecord.HAS_EXPIRY) != 0
+                ? expireTimeMs <= GlobalRecord.TIME_MS.get(global)
+                : expireTimeMs != 0) {
+            return ResultCode.INVALID_EXPIRY;
+        }
+        if (market.getMarkTicks() == 0) {
+            return ResultCode.NO_MARK_PRICE;
+        }
+        boolean isValidTrigger = triggerKind == 0
+                ? triggerPriceTicks == 0
+                : market.isValidPrice(triggerPriceTicks)
+                        && Market.getTriggerSign(triggerKind) * (triggerPriceTicks - market.getMarkTicks()) > 0;
+        return isValidTrigger ? ResultCode.OK : ResultCode.INVALID_TRIGGER;
+    }
+
+    private ResultCode checkAccount(int accountId, int attributes) {
+        long account = accounts.getAccount(accountId);
+        if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
+            return ResultCode.IN_LIQUIDATION;
+        }
+        int maxOpenOrders = AccountRecord.MAX_OPEN_ORDERS.get(account);
+        boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account)
+                        >= (maxOpenOrders == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : maxOpenOrders)
+                || openOrders.getOpenCount() >= EngineLimits.MAX_OPEN_ORDERS;
+        boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
+                || knownOrders.isFull()
+                || accounts.getCash(Limits.FEE_ACCOUNT_ID) > EngineLimits.BALANCE_LIMIT;
+        return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
+    }
+
+    private ResultCode admitOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
+        long position = accounts.claimPosition(accountId, market.id);
+        int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
+        request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
+        if (triggerKind != 0) {
+            ResultCode code = entryChecks.checkUntriggered(accountId, position);
+            if (code != ResultCode.OK) {
+                return code;
+            }
+            long order = createOrder(message, position, market, clientOrderId);
+            openOrders.openOrder(order, market, OrderRecord.STATUS_UNTRIGGERED);
+            events.emitOrderEvent(order, OrderRecord.STATUS_UNTRIGGERED, OrderReason.PLACED);
+            result.describeOrder(order, OrderRecord.STATUS_UNTRIGGERED);
+            return ResultCode.OK;
+        }
+        ResultCode code = entryChecks.checkEntry(request, position, market);
+        if (code == ResultCode.OK) {
+            matcher.executeOrder(createOrder(message, position, market, clientOrderId), market, OrderReason.PLACED, 0);
+        }
+        return code;
+    }
+
+    private long createOrder(long message, long position, Market market, long clientOrderId) {
+        long order = knownOrders.table.allocateRecord();
+        OrderRecord.ORDER_ID.set(order, GlobalRecord.LAST_ORDER_ID.add(global, 1));
+        OrderRecord.ATTRIBUTES.set(order, request.attributes);
+        OrderRecord.MARKET_ID.set(order, market.id);
+        OrderRecord.ACCOUNT_ID.set(order, request.accountId);
+        OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
+        OrderRecord.QUANTITY_LOTS.set(order, request.lots);
+        OrderRecord.POSITION.set(order, accounts.getPositionIndex(position));
+        OrderRecord.CREATE_TIME_MS.set(order, GlobalRecord.TIME_MS.get(global));
+        if (clientOrderId != NO_RECORD) {
+            ClientOrderIds.copyId(clientOrderId, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
+            if ((request.attributes & OrderRecord.REDUCE_ONLY) != 0 && state.hasRules(RulesVersion.V3)) {
+                ConditionRecord.REQUESTED_LOTS.set(
+                        knownOrders.claimCondition(order), (int) WireFields.QUANTITY_LOTS.get(message));
+            }
+        }
+        if (triggerKind != 0 || expireTimeMs != 0) {
+            long condition = knownOrders.claimCondition(order);
+            ConditionRecord.TRIGGER_KIND.set(condition, triggerKind);
+            ConditionRecord.TRIGGER_PRICE_TICKS.set(condition, (int) triggerPriceTicks);
+            ConditionRecord.EXPIRE_TIME_MS.set(condition, expireTimeMs);
+        }
+        return order;
+    }
+}

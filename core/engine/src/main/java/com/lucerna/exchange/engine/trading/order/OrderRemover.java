@@ -1,0 +1,135 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OpenOrders;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+
+/** Takes lots out of open orders without a trade: removals, size cuts, reduce-only trimming and mass cancels. */
+public final class OrderRemover {
+    /** Small, because each removal is an event for every subscriber; larger batches remove more, to keep up. */
+    private static final int BASE_REMOVALS_PER_BATCH = 16;
+
+    private static final int INPUT_BYTES_PER_REMOVAL = 64;
+
+    private final ExchangeState state;
+    private final long global;
+    private final OpenOrders openOrders;
+    private final EventWriter events;
+    private final CommandResult result;
+
+    private final RemovalPrefetcher prefetcher;
+
+    public OrderRemover(ExchangeState state, EventWriter events, CommandResult result) {
+        this.state = state;
+        global = state.global;
+        this.events = events;
+        this.result = result;
+        openOrders = state.openOrders;
+        prefetcher = new RemovalPrefetcher(state);
+    }
+
+    void removeOrder(long order, Market market, OrderReason reason) {
+        if (OrderRecord.isResting(order)) {
+            events.emitBookEvent(market, BookAction.REMOVE, order, OrderRecord.PRICE_TICKS.get(order), 0);
+        }
+        events.emitOrderEvent(order, OrderRecord.STATUS_CANCELLED, reason);
+        openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, reason);
+    }
+
+    public void removeVoidedOrExpired(long order, Market market) {
+        OrderReason reason = openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED;
+        removeOrder(order, market, reason);
+    }
+
+    /** Lowers a resting order's quantity by less than its remainder. */
+    void reduceOrder(long order, Market market, int lots, OrderReason reason) {
+        openOrders.reduceQuantity(order, market, lots);
+        events.emitBookEvent(
+                market,
+                BookAction.REDUCE,
+                order,
+                OrderRecord.PRICE_TICKS.get(order),
+                OrderRecord.getRemainingLots(order));
+        events.emitOrderEvent(order, OrderRecord.STATUS_OPEN, reason);
+    }
+
+    /** Cuts the position's resting reduce-only orders, least aggressive first, to what it can reduce. */
+    void trimPosition(long position, Market market) {
+        for (int side = Sides.BUY; side <= Sides.SELL; side++) {
+            while (openOrders.findFirstReduceOnly(position, side) != NO_RECORD
+                    && trimLastOrder(position, market, side)) {
+                // Each pass removes one order.
+            }
+        }
+    }
+
+    /** Returns the number of orders that it voided. */
+    public long voidOrders(int accountId, Market[] markets, SideFilter sides, OrderReason reason) {
+        if (AccountRecord.OPEN_ORDER_COUNT.get(state.accounts.getAccount(accountId)) == 0) {
+            return 0;
+        }
+        state.accounts.prefetchPositions(accountId, markets);
+        long lastOrderId = GlobalRecord.LAST_ORDER_ID.get(global);
+        long orderCount = 0;
+        for (Market market : markets) {
+            long position = state.accounts.getPosition(accountId, market.id);
+            orderCount +=
+                    sides == SideFilter.SELL ? 0 : openOrders.voidOrders(position, Sides.BUY, reason, lastOrderId);
+            orderCount +=
+                    sides == SideFilter.BUY ? 0 : openOrders.voidOrders(position, Sides.SELL, reason, lastOrderId);
+        }
+        return orderCount;
+    }
+
+    public void voidAllOrders(int accountId, OrderReason reason) {
+        voidOrders(accountId, state.markets.getListedMarkets(), SideFilter.BOTH, reason);
+    }
+
+    public boolean hasDueRemovals() {
+        return openOrders.findNextRemoval(GlobalRecord.TIME_MS.get(global)) != NO_RECORD;
+    }
+
+    /** Removes one slice of expired and voided orders. */
+    public void removeDueOrders(int inputBytes) {
+        int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
+        long order;
+        for (int i = 0;
+                i < maxCount && (order = openOrders.findNextRemoval(GlobalRecord.TIME_MS.get(global))) != NO_RECORD;
+                i++) {
+            prefetcher.prefetchNext();
+            removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
+        }
+    }
+
+    /** Returns whether it removed an order, so that an excess may remain. */
+    private boolean trimLastOrder(long position, Market market, int side) {
+        long excessLots = -Sides.getReducibleLots(PositionRecord.LOTS.get(position), side);
+        long lastOrder = openOrders.findFirstReduceOnly(position, side);
+        for (long order = lastOrder; order != NO_RECORD; order = openOrders.findNextReduceOnly(order)) {
+            excessLots += OrderRecord.getRemainingLots(order);
+            lastOrder = market.getBook(side).isLaterOrder(order, lastOrder) ? order : lastOrder;
+        }
+        if (excessLots >= OrderRecord.getRemainingLots(lastOrder)) {
+            result.refreshOrder(lastOrder, OrderRecord.STATUS_CANCELLED);
+            removeOrder(lastOrder, market, OrderReason.REDUCE_ONLY);
+            return true;
+        }
+        if (excessLots > 0) {
+            reduceOrder(lastOrder, market, (int) excessLots, OrderReason.REDUCE_ONLY);
+            result.refreshOrder(lastOrder, OrderRecord.STATUS_OPEN);
+        }
+        return false;
+    }
+}

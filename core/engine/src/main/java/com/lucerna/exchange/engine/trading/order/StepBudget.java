@@ -1,0 +1,51 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.ExchangeState;
+
+/** Bounds the match steps, and so the time and the output, of one batch. Short orders are free and always allowed. */
+public final class StepBudget {
+    static final int MAX_ORDER_STEPS = 512;
+    private static final int FREE_ORDER_STEPS = 16;
+    private static final int ACCOUNT_STEPS = 2_048;
+    private static final int BATCH_STEPS = 16_384;
+
+    private final ExchangeState state;
+    // The charged orders of the batch.
+    private final int[] accountIds = new int[BATCH_STEPS / FREE_ORDER_STEPS];
+    private final int[] stepCounts = new int[accountIds.length];
+    private int orderCount;
+    private int totalStepCount;
+
+    public StepBudget(ExchangeState state) {
+        this.state = state;
+    }
+
+    public void resetBudget() {
+        orderCount = 0;
+        totalStepCount = 0;
+    }
+
+    /** Returns the most steps that the account's next order may take. */
+    int getStepLimit(int accountId) {
+        return totalStepCount < ACCOUNT_STEPS || (totalStepCount < BATCH_STEPS && sumSteps(accountId) < ACCOUNT_STEPS)
+                ? MAX_ORDER_STEPS
+                : FREE_ORDER_STEPS;
+    }
+
+    void chargeOrder(int accountId, int stepCount) {
+        if (stepCount > FREE_ORDER_STEPS && totalStepCount < BATCH_STEPS && state.hasRules(RulesVersion.V3)) {
+            accountIds[orderCount] = accountId;
+            stepCounts[orderCount++] = stepCount;
+            totalStepCount += stepCount;
+        }
+    }
+
+    private int sumSteps(int accountId) {
+        int sum = 0;
+        for (int i = 0; i < orderCount; i++) {
+            sum += accountIds[i] == accountId ? stepCounts[i] : 0;
+        }
+        return sum;
+    }
+}

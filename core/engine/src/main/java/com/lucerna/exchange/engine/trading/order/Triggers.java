@@ -1,0 +1,113 @@
+package com.lucerna.exchange.engine.trading.order;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.trading.wire.CommandResult;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+
+/** Fires stop and take-profit orders in bounded slices. */
+public final class Triggers {
+    private static final int SLICE_BUDGET = 512;
+    private static final int ORDER_COST = 16;
+    private static final int STEP_COST = 8;
+
+    private final ExchangeState state;
+    private final EntryChecks entryChecks;
+    private final Matcher matcher;
+    private final OrderRemover remover;
+    private final CommandResult result;
+    private final OrderRequest request = new OrderRequest();
+    /** False only if no order is due. It spares most batches a pass over the markets. */
+    private boolean mayHaveDueOrders = true;
+
+    public Triggers(
+            ExchangeState state, EntryChecks entryChecks, Matcher matcher, OrderRemover remover, CommandResult result) {
+        this.result = result;
+        this.state = state;
+        this.entryChecks = entryChecks;
+        this.matcher = matcher;
+        this.remover = remover;
+    }
+
+    /** Must follow whatever can move a mark or make a market live. */
+    public void recheckMarkets() {
+        mayHaveDueOrders = true;
+    }
+
+    public boolean hasDueOrders() {
+        return mayHaveDueOrders && findNextDueOrder() != NO_RECORD;
+    }
+
+    public void fireDueOrders() {
+        for (int budget = SLICE_BUDGET; budget > 0 && mayHaveDueOrders; ) {
+            long order = findNextDueOrder();
+            if (order == NO_RECORD) {
+                mayHaveDueOrders = false;
+                return;
+            }
+            Market market = state.markets.getMarket(OrderRecord.MARKET_ID.get(order));
+            if (state.hasRules(RulesVersion.V3)) {
+                GlobalRecord.TRIGGER_CURSOR.set(state.global, market.id);
+            }
+            budget -= ORDER_COST + STEP_COST * fireOrder(order, market);
+        }
+    }
+
+    /** Searches the markets in a cycle that starts after the cursor, so that they take turns. */
+    private long findNextDueOrder() {
+        int cursor = GlobalRecord.TRIGGER_CURSOR.get(state.global);
+        long firstOrder = NO_RECORD;
+        for (Market market : state.markets.getListedMarkets()) {
+            long order = findDueOrder(market);
+            if (order != NO_RECORD && market.id > cursor) {
+                return order;
+            }
+            firstOrder = firstOrder == NO_RECORD ? order : firstOrder;
+        }
+        return firstOrder;
+    }
+
+    private long findDueOrder(Market market) {
+        long order = findDueOrder(market, TriggerKind.MARK_AT_OR_ABOVE.value());
+        return order != NO_RECORD ? order : findDueOrder(market, TriggerKind.MARK_AT_OR_BELOW.value());
+    }
+
+    private long findDueOrder(Market market, int triggerKind) {
+        SortedIndex triggers = market.getTriggers(triggerKind);
+        boolean isDue = !triggers.isEmpty()
+                && triggers.getFirstMajor() <= Market.getTriggerSign(triggerKind) * market.getMarkTicks()
+                && market.isLive(state.getNowMs());
+        return isDue ? state.knownOrders.table.getRecord(triggers.getFirstValue()) : NO_RECORD;
+    }
+
+    /** Returns the number of steps. */
+    private int fireOrder(long order, Market market) {
+        if (state.openOrders.isVoidedOrExpired(order, state.getNowMs())) {
+            remover.removeVoidedOrExpired(order, market);
+            return 0;
+        }
+        request.setTerms(
+                OrderRecord.ACCOUNT_ID.get(order),
+                OrderRecord.ATTRIBUTES.get(order),
+                OrderRecord.PRICE_TICKS.get(order),
+                OrderRecord.QUANTITY_LOTS.get(order),
+                0);
+        result.setWorkCount(0);
+        if (entryChecks.checkEntry(request, state.openOrders.getPosition(order), market) != ResultCode.OK) {
+            remover.removeOrder(order, market, OrderReason.TRIGGER_REJECTED);
+            return state.hasRules(RulesVersion.V3) ? result.getWorkCount() : 0;
+        }
+        state.openOrders.releaseTrigger(order, market);
+        OrderRecord.PRICE_TICKS.set(order, request.priceTicks);
+        OrderRecord.QUANTITY_LOTS.set(order, request.lots);
+        return matcher.executeOrder(order, market, OrderReason.TRIGGERED, 0);
+    }
+}

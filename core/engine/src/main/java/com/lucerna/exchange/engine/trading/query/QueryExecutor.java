@@ -1,0 +1,65 @@
+package com.lucerna.exchange.engine.trading.query;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.trading.wire.InputBuffer;
+import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** Answers queries. It changes only caches. */
+public final class QueryExecutor {
+    private final ExchangeState state;
+    private final InputBuffer input;
+    private final SummaryQueries summaries;
+    private final OrderQueries orderQueries;
+    private final BookQueries bookQueries;
+    private final ReplyWriter reply = new ReplyWriter();
+    private final OrdersQueryDecoder ordersQuery = new OrdersQueryDecoder();
+    private final MarketsQueryDecoder marketsQuery = new MarketsQueryDecoder();
+    private final DepthQueryDecoder depthQuery = new DepthQueryDecoder();
+    private final BookQueryDecoder bookQuery = new BookQueryDecoder();
+
+    public QueryExecutor(ExchangeState state) {
+        this.state = state;
+        input = new InputBuffer(state);
+        summaries = new SummaryQueries(state, reply);
+        orderQueries = new OrderQueries(state, input, reply);
+        bookQueries = new BookQueries(state, reply);
+    }
+
+    /** See {@link Engine#query}. */
+    public int executeQuery(
+            int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer target, int targetOffset) {
+
+        long message = input.loadBytes(query, offset, length);
+        reply.setTarget(target, targetOffset);
+        MessageEncoderFlyweight encoder = switch (input.classifyMessage(MessageRole.QUERY, message, length)) {
+            case AccountQueryDecoder.TEMPLATE_ID ->
+                state.accounts.hasAccount(accountId)
+                        ? summaries.describeAccount(accountId)
+                        : reply.writeError(ResultCode.UNKNOWN_ACCOUNT);
+            case OrdersQueryDecoder.TEMPLATE_ID ->
+                orderQueries.listOrders(accountId, input.wrapDecoder(ordersQuery, message));
+            case OrderQueryDecoder.TEMPLATE_ID -> orderQueries.describeOrder(accountId, message);
+            case MarketsQueryDecoder.TEMPLATE_ID ->
+                summaries.describeMarkets(
+                        input.wrapDecoder(marketsQuery, message).marketId());
+            case DepthQueryDecoder.TEMPLATE_ID -> bookQueries.listLevels(input.wrapDecoder(depthQuery, message));
+            case BookQueryDecoder.TEMPLATE_ID -> bookQueries.listOrders(input.wrapDecoder(bookQuery, message));
+            case ExchangeQueryDecoder.TEMPLATE_ID -> summaries.describeExchange();
+            default -> reply.writeError(ResultCode.MALFORMED);
+        };
+        return MessageWriter.getMessageLength(encoder);
+    }
+}

@@ -1,0 +1,167 @@
+package com.lucerna.exchange.engine.trading.query;
+
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** The queries about one account, the markets and the exchange. */
+final class SummaryQueries {
+    private final ExchangeState state;
+    private final Accounts accounts;
+    private final ReplyWriter reply;
+    private final MarginCalculator margin;
+    private final long[] shownPositions = new long[EngineLimits.MAX_MARKET_ID];
+    private final AccountReplyEncoder accountReply = new AccountReplyEncoder();
+    private final MarketsReplyEncoder marketsReply = new MarketsReplyEncoder();
+    private final ExchangeReplyEncoder exchangeReply = new ExchangeReplyEncoder();
+
+    SummaryQueries(ExchangeState state, ReplyWriter reply) {
+        this.state = state;
+        this.reply = reply;
+        accounts = state.accounts;
+        margin = new MarginCalculator(state);
+    }
+
+    MessageEncoderFlyweight describeAccount(int accountId) {
+        long account = accounts.getAccount(accountId);
+        margin.prefetchPositions(account);
+        int shownCount = 0;
+        int openOrderCount = 0;
+        for (Market market : state.markets.getListedMarkets()) {
+            long position = accounts.getPosition(accountId, market.id);
+            openOrderCount += PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, Sides.BUY))
+                    + PositionRecord.ACTIVE_ORDER_COUNT.get(PositionRecord.getSideBlock(position, Sides.SELL));
+            long usedLots = PositionRecord.LOTS.get(position)
+                    | PositionRecord.getOpenLots(position, Sides.BUY)
+                    | PositionRecord.getOpenLots(position, Sides.SELL);
+            // Branch-free, so that the cache misses of a cold account overlap.
+            shownPositions[shownCount] = position;
+            shownCount += usedLots == 0 ? 0 : 1;
+        }
+        margin.evaluateAccount(account);
+        long initialMargin = margin.computeInitialMargin(account);
+        AccountReplyEncoder encoder = reply.beginReply(accountReply)
+                .accountId(accountId)
+                .sequence(AccountRecord.SEQUENCE.get(account))
+                .cash(AccountRecord.CASH.get(account))
+                .equity(margin.equity)
+                .initialMargin(initialMargin)
+                .maintenanceMargin(margin.maintenanceMargin)
+                .withdrawable(margin.computeWithdrawable(account, initialMargin))
+                .depositedTotal(AccountRecord.DEPOSITED_TOTAL.get(account))
+                .withdrawnTotal(AccountRecord.WITHDRAWN_TOTAL.get(account))
+                .openOrderCount(openOrderCount);
+        AccountReplyEncoder.PositionsEncoder rows = encoder.positionsCount(shownCount);
+        for (int i = 0; i < shownCount; i++) {
+            long position = shownPositions[i];
+            int marketId = PositionRecord.MARKET_ID.get(position);
+            rows.next()
+                    .marketId(marketId)
+                    .lots(PositionRecord.LOTS.get(position))
+                    .cost(PositionRecord.COST.get(position))
+                    .markPriceTicks(state.markets.getMarket(marketId).getMarkTicks())
+                    .openBuyLots(PositionRecord.getOpenLots(position, Sides.BUY))
+                    .openSellLots(PositionRecord.getOpenLots(position, Sides.SELL));
+        }
+        return encoder;
+    }
+
+    MessageEncoderFlyweight describeMarkets(int marketId) {
+        Market[] markets = state.markets.selectMarkets(marketId);
+        if (markets == null) {
+            return reply.writeError(ResultCode.UNKNOWN_MARKET);
+        }
+        MarketsReplyEncoder encoder = reply.beginReply(marketsReply);
+        MarketsReplyEncoder.MarketsEncoder rows = encoder.marketsCount(markets.length);
+        int tierCount = 0;
+        for (Market market : markets) {
+            describeMarket(market, rows.next());
+            tierCount += MarketRecord.TIER_COUNT.get(market.record);
+        }
+        MarketsReplyEncoder.TiersEncoder tierRows = encoder.tiersCount(tierCount);
+        for (Market market : markets) {
+            for (int i = 0; i < MarketRecord.TIER_COUNT.get(market.record); i++) {
+                MarketRecord.Tier tier = MarketRecord.TIERS.get(i);
+                tierRows.next()
+                        .marketId(market.id)
+                        .minNotional(tier.minNotional().get(market.record))
+                        .initialMarginPpm(tier.initialMarginPpm().get(market.record));
+            }
+        }
+        return encoder;
+    }
+
+    MessageEncoderFlyweight describeExchange() {
+        long global = state.global;
+        return reply.beginReply(exchangeReply)
+                .position(GlobalRecord.POSITION.get(global))
+                .timeMs(state.getNowMs())
+                .rulesVersion(state.getRulesVersion())
+                .accountCount(accounts.getAccountCount())
+                .maxAccountId(accounts.getMaxAccountId())
+                .maxKeyId(state.sessions.getMaxKeyId())
+                .sessionCount(state.sessions.getSessionCount())
+                .restingOrderCount(state.markets.countRestingOrders())
+                .stateBytes(state.getLiveBytes())
+                .depositCursor(GlobalRecord.DEPOSIT_CURSOR.get(global))
+                .depositedTotal(GlobalRecord.DEPOSITED_TOTAL.get(global))
+                .withdrawnTotal(GlobalRecord.WITHDRAWN_TOTAL.get(global))
+                .insuranceCash(accounts.getCash(Limits.INSURANCE_ACCOUNT_ID))
+                .feeCash(accounts.getCash(Limits.FEE_ACCOUNT_ID))
+                .fillCount(GlobalRecord.FILL_COUNT.get(global))
+                .liquidationCount(GlobalRecord.LIQUIDATION_COUNT.get(global))
+                .bankruptcyCount(GlobalRecord.BANKRUPTCY_COUNT.get(global))
+                .deleverageCount(GlobalRecord.DELEVERAGE_COUNT.get(global))
+                .epochAnchorTimeMs(GlobalRecord.EPOCH_ANCHOR_TIME_MS.get(global))
+                .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global))
+                .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global));
+    }
+
+    private static void describeMarket(Market market, MarketsReplyEncoder.MarketsEncoder row) {
+        long record = market.record;
+        row.marketId(market.id)
+                .mode(MarketMode.get((short) MarketRecord.MODE.get(record)))
+                .putSymbol(MarketRecord.SYMBOL.get(record), 0)
+                .tickSizeNanos(MarketRecord.TICK_SIZE_NANOS.get(record))
+                .lotSizeNanos(MarketRecord.LOT_SIZE_NANOS.get(record))
+                .makerFeePpm(MarketRecord.MAKER_FEE_PPM.get(record))
+                .takerFeePpm(MarketRecord.TAKER_FEE_PPM.get(record))
+                .priceBandPpm(MarketRecord.PRICE_BAND_PPM.get(record))
+                .liquidationSlippagePpm(MarketRecord.LIQUIDATION_SLIPPAGE_PPM.get(record))
+                .liquidationPenaltyPpm(MarketRecord.LIQUIDATION_PENALTY_PPM.get(record))
+                .maxFundingRatePpm(MarketRecord.MAX_FUNDING_RATE_PPM.get(record))
+                .fundingIntervalMs(MarketRecord.FUNDING_INTERVAL_MS.get(record))
+                .indexTimeoutMs(MarketRecord.INDEX_TIMEOUT_MS.get(record))
+                .impactNotional(MarketRecord.IMPACT_NOTIONAL.get(record))
+                .maxOrderLots(MarketRecord.MAX_ORDER_LOTS.get(record))
+                .maxPositionLots(MarketRecord.MAX_POSITION_LOTS.get(record))
+                .sequence(MarketRecord.SEQUENCE.get(record))
+                .indexPriceTicks(MarketRecord.INDEX_PRICE_TICKS.get(record))
+                .markPriceTicks(market.getMarkTicks())
+                .lastPriceTicks(MarketRecord.LAST_PRICE_TICKS.get(record))
+                .fundingRatePpb(MarketRecord.FUNDING_RATE_PPB.get(record))
+                .nextFundingTimeMs(MarketRecord.NEXT_FUNDING_TIME_MS.get(record))
+                .openInterestLots(MarketRecord.OPEN_INTEREST_LOTS.get(record))
+                .restingOrderCount((long) market.getBook(Sides.BUY).getOrderCount()
+                        + market.getBook(Sides.SELL).getOrderCount())
+                .maxPriceTicks(MarketRecord.MAX_PRICE_TICKS.get(record))
+                .maxOpenInterestLots(MarketRecord.MAX_OPEN_INTEREST_LOTS.get(record))
+                .maxBasisPpm(MarketRecord.MAX_BASIS_PPM.get(record))
+                .minSourceCount(MarketRecord.MIN_SOURCE_COUNT.get(record))
+                .indexTimeMs(MarketRecord.INDEX_TIME_MS.get(record));
+    }
+}

@@ -1,0 +1,5 @@
+/** Answers queries without changing replicated state. */
+@NullMarked
+package com.lucerna.exchange.engine.trading.query;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,94 @@
+package com.lucerna.exchange.engine.trading.risk;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Field;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.protocol.Limits;
+
+/** Collects what the insurance fund lacks from the held gains, in proportion. {@link RiskScan} walks the accounts. */
+final class Haircut {
+    /** Sums saturate here, so that they stay within int64. */
+    private static final long MAX_TOTAL = 1L << 60;
+
+    private final ExchangeState state;
+    private final long global;
+    private final MarginCalculator margin;
+    private final GainHold hold;
+    private final Ledger ledger;
+
+    Haircut(ExchangeState state, MarginCalculator margin, GainHold hold, Ledger ledger) {
+        this.state = state;
+        this.margin = margin;
+        this.hold = hold;
+        this.ledger = ledger;
+        global = state.global;
+    }
+
+    /** Counts the equity of an account that the scanning phase has finished with. */
+    void recordEquity(long equity) {
+        if (equity < 0 && state.hasRules(RulesVersion.V3)) {
+            addSaturating(GlobalRecord.SCAN_DEFICIT, -equity);
+        }
+    }
+
+    void endScan() {
+        GlobalRecord.DEFICIT.set(global, GlobalRecord.SCAN_DEFICIT.get(global));
+        GlobalRecord.SCAN_DEFICIT.set(global, 0);
+        GlobalRecord.GAIN_TOTAL.set(global, 0);
+    }
+
+    /** Returns by how much the deficits exceed the insurance fund, or 0. */
+    long getShortfall() {
+        return Math.max(0, GlobalRecord.DEFICIT.get(global) - ledger.getInsuranceCash());
+    }
+
+    void measureGain(long account) {
+        addSaturating(GlobalRecord.GAIN_TOTAL, computePayableGain(account));
+    }
+
+    boolean hasGains() {
+        return GlobalRecord.GAIN_TOTAL.get(global) > 0;
+    }
+
+    void collectShare(long account) {
+        long gain = computePayableGain(account);
+        if (gain == 0) {
+            return;
+        }
+        long total = Math.max(gain, GlobalRecord.GAIN_TOTAL.get(global));
+        long share = Math.min(gain, Arithmetic.multiplyDivideUp(getShortfall(), gain, total));
+        GlobalRecord.GAIN_TOTAL.set(global, total - gain);
+        if (share > 0) {
+            hold.addOffset(AccountRecord.ACCOUNT_ID.get(account), -share);
+            ledger.chargeHaircut(account, share);
+        }
+    }
+
+    /** Lets the fee account pay when no gain is left, and returns whether it paid anything. */
+    boolean collectFromFees() {
+        long amount = Math.min(getShortfall(), state.accounts.getCash(Limits.FEE_ACCOUNT_ID));
+        if (amount > 0) {
+            ledger.chargeHaircut(state.accounts.getAccount(Limits.FEE_ACCOUNT_ID), amount);
+        }
+        return amount > 0;
+    }
+
+    private long computePayableGain(long account) {
+        long gain = hold.computeHeldGain(account);
+        if (gain == 0) {
+            return 0;
+        }
+        margin.evaluateAccount(account);
+        return Math.clamp(margin.equity, 0, gain);
+    }
+
+    private void addSaturating(Field.Int64 field, long amount) {
+        field.add(global, Math.min(amount, MAX_TOTAL - field.get(global)));
+    }
+}

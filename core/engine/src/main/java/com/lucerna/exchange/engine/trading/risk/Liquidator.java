@@ -1,0 +1,258 @@
+package com.lucerna.exchange.engine.trading.risk;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.BinomialHeap;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.state.Trade;
+import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.order.MakerPrefetcher;
+import com.lucerna.exchange.engine.trading.order.Matcher;
+import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+
+/** Reduces a position of an account under maintenance margin, in the book or by deleveraging, or closes a settled one. */
+public final class Liquidator {
+    private static final int MAX_STEP_COUNT = 64;
+
+    private final ExchangeState state;
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+    private final Ledger ledger;
+    private final Matcher matcher;
+    private final OrderRemover remover;
+    private final EventWriter events;
+    private final Trade trade;
+    private final MakerPrefetcher makers;
+
+    // The order in progress. Equity and margin are exact, and are updated after each fill.
+    private long account;
+    private long position;
+    private int positionSide;
+    private int bankruptcyPriceTicks;
+    private long equity;
+    private long maintenanceMargin;
+    private boolean isSettlement;
+
+    public Liquidator(
+            ExchangeState state,
+            MarginCalculator margin,
+            Ledger ledger,
+            Matcher matcher,
+            OrderRemover remover,
+            EventWriter events) {
+        this.state = state;
+        trade = new Trade();
+        makers = new MakerPrefetcher(state);
+        this.margin = margin;
+        this.ledger = ledger;
+        this.matcher = matcher;
+        this.remover = remover;
+        this.events = events;
+        accounts = state.accounts;
+    }
+
+    /** Sends one order for the account that was evaluated last. Returns the number of steps, which is 0 if blocked. */
+    int liquidatePosition(long liquidatedPosition) {
+        Market market = beginOrder(liquidatedPosition, false);
+        equity = margin.equity;
+        maintenanceMargin = margin.maintenanceMargin;
+        return endOrder(market, state.hasRules(RulesVersion.V3) ? tradeWithinShare(market) : tradeWithinFund(market));
+    }
+
+    /** Closes a position of a settling market at the mark. Returns the number of steps, which is 0 if blocked. */
+    int settlePosition(long settledPosition) {
+        Market market = beginOrder(settledPosition, true);
+        bankruptcyPriceTicks = market.getMarkTicks();
+        return endOrder(market, deleveragePosition(market, market.getMarkTicks()));
+    }
+
+    private Market beginOrder(long orderPosition, boolean isSettlementOrder) {
+        position = orderPosition;
+        isSettlement = isSettlementOrder;
+        account = accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position));
+        positionSide = Sides.getPositionSide(PositionRecord.LOTS.get(position));
+        return state.markets.getMarket(PositionRecord.MARKET_ID.get(position));
+    }
+
+    private int endOrder(Market market, int stepCount) {
+        if (stepCount == 0) {
+            requestQueues();
+        }
+        matcher.trimCounterparties(market);
+        return stepCount;
+    }
+
+    /**
+     * Limits the slippage to the position's share of the equity, so that a liquidation never creates a deficit. If a price
+     * move has created one, the fund pays at most as much again for slippage.
+     */
+    private int tradeWithinShare(Market market) {
+        int sign = Sides.getSign(positionSide);
+        int markTicks = market.getMarkTicks();
+        long size = market.getNotional(getPositionLots(), 1);
+        long share = maintenanceMargin == 0
+                ? 0
+                : Arithmetic.multiplyDivideDown(
+                        Math.abs(equity),
+                        market.computeMaintenanceMargin(getPositionLots(), markTicks),
+                        maintenanceMargin);
+        long allowance = equity >= 0 ? share : Math.clamp(ledger.getInsuranceCash() + equity, 0, share);
+        bankruptcyPriceTicks = market.clampPrice(markTicks - sign * Math.floorDiv(Long.signum(equity) * share, size));
+        return tradeWithinLimit(market, market.clampPrice(markTicks - sign * (allowance / size)), markTicks);
+    }
+
+    /** The prices of rules version 2, under which slippage can use up the fund and deleveraging passes on a deficit. */
+    private int tradeWithinFund(Market market) {
+        int sign = Sides.getSign(positionSide);
+        int markTicks = market.getMarkTicks();
+        long size = market.getNotional(getPositionLots(), 1);
+        long deficitTicks = Arithmetic.multiplyDivideUp(Math.max(0, -equity), markTicks, margin.grossNotional);
+        bankruptcyPriceTicks = market.clampPrice(markTicks + sign * Math.min(deficitTicks, Integer.MAX_VALUE));
+        int lossLimitTicks = market.clampPrice(
+                bankruptcyPriceTicks - sign * ((Math.max(0, equity) + ledger.getInsuranceCash()) / size));
+        boolean isFundSufficient = ledger.getInsuranceCash() >= Math.abs(bankruptcyPriceTicks - markTicks) * size;
+        return tradeWithinLimit(market, lossLimitTicks, isFundSufficient ? markTicks : bankruptcyPriceTicks);
+    }
+
+    private int tradeWithinLimit(Market market, int lossLimitTicks, int deleveragingTicks) {
+        int sign = Sides.getSign(positionSide);
+        int markTicks = market.getMarkTicks();
+        int slippageLimitTicks = market.clampPrice(markTicks
+                - sign * Arithmetic.scalePpmDown(markTicks, MarketRecord.LIQUIDATION_SLIPPAGE_PPM.get(market.record)));
+        int limitTicks = sign * Math.max(sign * lossLimitTicks, sign * slippageLimitTicks);
+        return market.getBook(positionSide).isReachedBy(limitTicks)
+                ? tradeInBook(market, limitTicks)
+                : deleveragePosition(market, deleveragingTicks);
+    }
+
+    private int tradeInBook(Market market, int limitTicks) {
+        BookSide book = market.getBook(positionSide);
+        int stepCount = 0;
+        for (; needsStep(stepCount) && book.isReachedBy(limitTicks); stepCount++) {
+            long maker = book.findFirstOrder(book.getBestLevelId());
+            makers.prefetchSuccessors(book, maker);
+            // The account's own orders were voided when its liquidation began, so there is no self-trade.
+            if (state.openOrders.isVoidedOrExpired(maker, state.getNowMs())) {
+                remover.removeVoidedOrExpired(maker, market);
+            } else if (matcher.prepareTrade(trade, maker, market, getPositionLots(), 0)) {
+                long fullPenalty = ledger.getInsuranceCash() > EngineLimits.BALANCE_LIMIT
+                        ? 0
+                        : trade.computeFee(MarketRecord.LIQUIDATION_PENALTY_PPM.get(market.record));
+                if (state.hasRules(RulesVersion.V3)) {
+                    fullPenalty = Math.clamp(-computeShortfall(), 0, fullPenalty);
+                }
+                matcher.fillMaker(trade, maker, FillKind.LIQUIDATION, 0);
+                fillAccount(
+                        FillKind.LIQUIDATION,
+                        Math.clamp(equity + trade.computeEquityChange(trade.takerSide), 0, fullPenalty));
+            }
+        }
+        return stepCount;
+    }
+
+    private int deleveragePosition(Market market, int priceTicks) {
+        int orderSide = Sides.getOpposite(positionSide);
+        BinomialHeap queue = market.getDeleveragingQueue(orderSide);
+        int stepCount = 0;
+        for (long counterparty;
+                needsStep(stepCount) && (counterparty = findCounterparty(queue)) != NO_RECORD;
+                stepCount++) {
+            trade.setTerms(
+                    market,
+                    orderSide,
+                    priceTicks,
+                    Math.min(getPositionLots(), Math.abs(PositionRecord.LOTS.get(counterparty))));
+            events.emitTradeEvent(trade, FillKind.DELEVERAGE, 0, 0, 0);
+            ledger.applyFill(trade, counterparty, positionSide, FillKind.DELEVERAGE, 0, 0);
+            matcher.addCounterparty(counterparty);
+            fillAccount(FillKind.DELEVERAGE, 0);
+            GlobalRecord.DELEVERAGE_COUNT.add(state.global, isSettlement ? 0 : 1);
+            state.requestRiskScan();
+        }
+        return stepCount;
+    }
+
+    /** Returns the queue's first position that is still ranked, or no record. */
+    private long findCounterparty(BinomialHeap queue) {
+        for (; !queue.isEmpty(); queue.removeFirstEntry()) {
+            long candidate = accounts.positions.getRecord(queue.findFirstValue());
+            if (PositionRecord.RANKING_NUMBER.get(candidate) == GlobalRecord.RANKING_NUMBER.get(state.global)) {
+                return candidate;
+            }
+        }
+        return NO_RECORD;
+    }
+
+    /** Books the liquidated account's side of the trade, and what the insurance fund pays for it. */
+    private void fillAccount(FillKind kind, long penalty) {
+        Market market = trade.market;
+        maintenanceMargin -= market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
+        ledger.applyFill(trade, position, trade.takerSide, kind, 0, penalty);
+        maintenanceMargin += market.computeMaintenanceMargin(getPositionLots(), market.getMarkTicks());
+        equity += trade.computeEquityChange(trade.takerSide) - penalty;
+        equity += ledger.payInsurance(account, market.id, Math.min(-equity, computeShortfall()));
+    }
+
+    /** Returns by how much the trade is worse for the account than one at the bankruptcy price. */
+    private long computeShortfall() {
+        return Sides.getSign(positionSide)
+                * trade.market.getNotional(trade.lots, bankruptcyPriceTicks - trade.priceTicks);
+    }
+
+    private boolean needsStep(int stepCount) {
+        return stepCount < MAX_STEP_COUNT && getPositionLots() > 0 && (isSettlement || equity < maintenanceMargin);
+    }
+
+    private int getPositionLots() {
+        return Math.abs(PositionRecord.LOTS.get(position));
+    }
+
+    /** Returns the largest position in a live market, or no record. Before rules version 3 all markets must be live. */
+    long findLiquidatablePosition(long account) {
+        long largestPosition = NO_RECORD;
+        long largestNotional = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            if (!market.isLive(state.getNowMs())) {
+                if (state.hasRules(RulesVersion.V3)) {
+                    continue;
+                }
+                return NO_RECORD;
+            }
+            long candidate = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
+            long notional = market.getNotional(Math.abs(PositionRecord.LOTS.get(candidate)), market.getMarkTicks());
+            if (notional > largestNotional) {
+                largestPosition = candidate;
+                largestNotional = notional;
+            }
+        }
+        return largestPosition;
+    }
+
+    private void requestQueues() {
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            int lots = PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
+            int queueBit = 1 << Sides.getOpposite(Sides.getPositionSide(lots));
+            market.prepareWrite();
+            MarketRecord.REQUESTED_QUEUES.set(
+                    market.record, MarketRecord.REQUESTED_QUEUES.get(market.record) | queueBit);
+        }
+    }
+}

@@ -1,0 +1,264 @@
+package com.lucerna.exchange.engine.trading.risk;
+
+import static com.lucerna.exchange.engine.state.ScanPhases.COLLECTING;
+import static com.lucerna.exchange.engine.state.ScanPhases.IDLE;
+import static com.lucerna.exchange.engine.state.ScanPhases.MEASURING;
+import static com.lucerna.exchange.engine.state.ScanPhases.RANKING;
+import static com.lucerna.exchange.engine.state.ScanPhases.SCANNING;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.Arithmetic;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.Sides;
+import com.lucerna.exchange.engine.trading.account.GainHold;
+import com.lucerna.exchange.engine.trading.account.Ledger;
+import com.lucerna.exchange.engine.trading.account.MarginCalculator;
+import com.lucerna.exchange.engine.trading.market.MarketModes;
+import com.lucerna.exchange.engine.trading.order.OrderRemover;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+
+/** Walks the accounts in bounded slices: settles, liquidates, ranks positions for deleveraging and cuts gains. */
+public final class RiskScan {
+    private static final int FIRST_ACCOUNT_ID = 2;
+
+    /** Keeps a routine scan out of the latency of orders. */
+    private static final int ROUTINE_SLICE_BUDGET = 256;
+
+    /** Applies during a gain hold, when accounts may await liquidation. */
+    private static final int URGENT_SLICE_BUDGET = 2_048;
+
+    private static final int SETTLE_COST = 4;
+    private static final int RANK_COST = 3;
+    private static final int ORDER_COST = 12;
+    private static final int STEP_COST = 12;
+    private static final long MAX_SCORE_FACTOR = 1_000_000_000;
+
+    private final ExchangeState state;
+    private final long global;
+    private final Accounts accounts;
+    private final MarginCalculator margin;
+    private final Ledger ledger;
+    private final OrderRemover remover;
+    private final Liquidator liquidator;
+    private final GainHold hold;
+    private final Haircut haircut;
+    private final MarketModes modes;
+    private final ScanPrefetcher prefetcher;
+    private int budget;
+
+    public RiskScan(
+            ExchangeState state,
+            MarginCalculator margin,
+            Ledger ledger,
+            OrderRemover remover,
+            Liquidator liquidator,
+            GainHold hold,
+            MarketModes modes) {
+        this.hold = hold;
+        this.modes = modes;
+        haircut = new Haircut(state, margin, hold, ledger);
+        this.state = state;
+        this.margin = margin;
+        this.ledger = ledger;
+        this.remover = remover;
+        this.liquidator = liquidator;
+        global = state.global;
+        accounts = state.accounts;
+        prefetcher = new ScanPrefetcher(state, margin);
+    }
+
+    public boolean hasWork() {
+        return GlobalRecord.SCAN_PHASE.get(global) != IDLE || GlobalRecord.IS_SCAN_REQUESTED.get(global) != 0;
+    }
+
+    public void runSlice() {
+        budget = hold.isActive() || !state.hasRules(RulesVersion.V3) ? URGENT_SLICE_BUDGET : ROUTINE_SLICE_BUDGET;
+        while (budget > 0 && hasWork()) {
+            int phase = GlobalRecord.SCAN_PHASE.get(global);
+            int accountId = GlobalRecord.SCAN_CURSOR.get(global);
+            if (phase == IDLE || accountId > accounts.getMaxAccountId()) {
+                endPhase(phase);
+                continue;
+            }
+            if (state.hasRules(RulesVersion.V3)) {
+                accountId = accounts.findAccountIdFrom(accountId);
+                GlobalRecord.SCAN_CURSOR.set(global, accountId);
+            }
+            prefetcher.prefetchFrom(accountId, phase != SCANNING);
+            long account = accounts.getAccount(accountId);
+            // Under rules version 2 an unused id is visited too. Its zero record costs 1 and has no effect.
+            int positionCount = AccountRecord.POSITION_COUNT.get(account);
+            budget -= 1 + positionCount * (phase == SCANNING ? 1 : RANK_COST);
+            switch (phase) {
+                case RANKING -> rankPositions(account);
+                case MEASURING -> haircut.measureGain(account);
+                case COLLECTING -> haircut.collectShare(account);
+                default -> {}
+            }
+            if (phase != SCANNING || visitAccount(account, positionCount)) {
+                GlobalRecord.SCAN_CURSOR.set(global, accountId + 1);
+            }
+        }
+    }
+
+    private void endPhase(int phase) {
+        int nextPhase = switch (phase) {
+            case SCANNING -> endScanning();
+            case MEASURING -> haircut.hasGains() || haircut.collectFromFees() ? COLLECTING : IDLE;
+            default -> beginScanning();
+        };
+        GlobalRecord.SCAN_PHASE.set(global, nextPhase);
+        GlobalRecord.SCAN_CURSOR.set(global, nextPhase == IDLE ? 0 : FIRST_ACCOUNT_ID);
+    }
+
+    private int beginScanning() {
+        GlobalRecord.IS_SCAN_REQUESTED.set(global, 0);
+        for (Market market : state.markets.getListedMarkets()) {
+            if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
+                market.prepareWrite();
+                MarketRecord.REQUESTED_QUEUES.set(market.record, 0);
+            }
+        }
+        hold.beginScan();
+        return SCANNING;
+    }
+
+    /** Returns the next phase. */
+    private int endScanning() {
+        state.markets.discardDeleveragingQueues();
+        GlobalRecord.RANKING_NUMBER.add(global, 1);
+        haircut.endScan();
+        modes.delistSettledMarkets();
+        for (Market market : state.markets.getListedMarkets()) {
+            if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
+                return RANKING;
+            }
+        }
+        if (haircut.getShortfall() > 0) {
+            hold.holdForThisScan();
+            return MEASURING;
+        }
+        hold.confirmSolvency();
+        return IDLE;
+    }
+
+    /** Returns whether the cursor advances. */
+    private boolean visitAccount(long account, int positionCount) {
+        if (positionCount == 0) {
+            ledger.payInsurance(account, 0, -AccountRecord.CASH.get(account));
+            haircut.recordEquity(AccountRecord.CASH.get(account));
+        } else if (AccountRecord.SETTLED_FUNDING_VERSION.get(account) != state.markets.getFundingVersion()) {
+            settleFunding(account);
+        }
+        long settledPosition =
+                state.markets.getSettlingMarkets().length == 0 ? Table.NO_RECORD : leaveSettlingMarkets(account);
+        if (settledPosition != Table.NO_RECORD) {
+            return chargeOrder(liquidator.settlePosition(settledPosition));
+        }
+        if (positionCount == 0 || margin.meetsMaintenanceMargin(account)) {
+            if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
+                accounts.table.prepareWrite(account);
+                AccountRecord.IS_LIQUIDATING.set(account, 0);
+            }
+            return true;
+        }
+        long position = liquidator.findLiquidatablePosition(account);
+        if (position != Table.NO_RECORD) {
+            beginLiquidation(account);
+            if (!chargeOrder(liquidator.liquidatePosition(position))) {
+                return false;
+            }
+        }
+        haircut.recordEquity(margin.equity);
+        return true;
+    }
+
+    /** Voids the account's orders in the settling markets, and returns its first position there, or no record. */
+    private long leaveSettlingMarkets(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        remover.voidOrders(accountId, state.markets.getSettlingMarkets(), SideFilter.BOTH, OrderReason.DELISTING);
+        for (Market market : state.markets.getSettlingMarkets()) {
+            long position = accounts.getPosition(accountId, market.id);
+            if (PositionRecord.LOTS.get(position) != 0) {
+                return position;
+            }
+        }
+        return Table.NO_RECORD;
+    }
+
+    /** Takes the cost of an order from the budget, and returns whether the order was blocked. */
+    private boolean chargeOrder(int stepCount) {
+        budget -= ORDER_COST + STEP_COST * stepCount;
+        return stepCount == 0;
+    }
+
+    private void settleFunding(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            if (ledger.settleFunding(
+                    account, accounts.getPosition(accountId, marketId), state.markets.getMarket(marketId))) {
+                budget -= SETTLE_COST;
+            }
+        }
+        AccountRecord.SETTLED_FUNDING_VERSION.set(account, state.markets.getFundingVersion());
+    }
+
+    /** The account must be the one that was evaluated last. */
+    private void beginLiquidation(long account) {
+        hold.holdForThisScan();
+        if (AccountRecord.IS_LIQUIDATING.get(account) == 0) {
+            accounts.table.prepareWrite(account);
+            AccountRecord.IS_LIQUIDATING.set(account, 1);
+            remover.voidAllOrders(AccountRecord.ACCOUNT_ID.get(account), OrderReason.LIQUIDATION);
+            GlobalRecord.LIQUIDATION_COUNT.add(global, 1);
+            GlobalRecord.BANKRUPTCY_COUNT.add(global, margin.equity < 0 ? 1 : 0);
+        }
+    }
+
+    private void rankPositions(long account) {
+        int accountId = AccountRecord.ACCOUNT_ID.get(account);
+        boolean isEvaluated = false;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = state.markets.getMarket(marketId);
+            int requestedQueues = MarketRecord.REQUESTED_QUEUES.get(market.record);
+            long position = accounts.getPosition(accountId, marketId);
+            if (requestedQueues == 0
+                    || (requestedQueues & (1 << Sides.getPositionSide(PositionRecord.LOTS.get(position)))) == 0) {
+                continue;
+            }
+            if (!isEvaluated) {
+                margin.evaluateAccount(account);
+                isEvaluated = true;
+            }
+            accounts.positions.prepareWrite(position);
+            PositionRecord.RANKING_SCORE.set(position, computeScore(position, market, margin.equity));
+            PositionRecord.RANKING_NUMBER.set(position, GlobalRecord.RANKING_NUMBER.get(global));
+            market.enqueuePosition(position, accounts.positions.getIndex(position));
+        }
+    }
+
+    private static long computeScore(long position, Market market, long equity) {
+        if (equity <= 0) {
+            return 0;
+        }
+        int lots = PositionRecord.LOTS.get(position);
+        long cost = PositionRecord.COST.get(position);
+        long notional = market.getNotional(Math.abs(lots), market.getMarkTicks());
+        long profit = lots > 0 ? computeFactor(notional, cost) : computeFactor(-cost, notional);
+        return profit * computeFactor(notional, equity);
+    }
+
+    private static long computeFactor(long dividend, long divisor) {
+        return Math.min(MAX_SCORE_FACTOR, Arithmetic.multiplyDivideDown(Arithmetic.MILLION, dividend, divisor));
+    }
+}

@@ -1,0 +1,55 @@
+package com.lucerna.exchange.engine.trading.wire;
+
+import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
+
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+
+/** The stored result of the command that is executing. Outside a command its methods do nothing. */
+public final class CommandResult {
+    private long record = NO_RECORD;
+    private int workCount;
+
+    public void beginCommand(long resultRecord) {
+        record = resultRecord;
+        workCount = 0;
+    }
+
+    public void endCommand(ResultCode code) {
+        ResultRecord.CODE.set(record, code.value());
+        record = NO_RECORD;
+    }
+
+    /** Returns the match steps of the last command. They are not stored, so that a resend is not charged again. */
+    public int getWorkCount() {
+        return workCount;
+    }
+
+    public void setWorkCount(int workCount) {
+        this.workCount = workCount;
+    }
+
+    public void setValue(long value) {
+        ResultRecord.VALUE.set(record, value);
+    }
+
+    public void describeOrder(long order, int status) {
+        if (record == NO_RECORD) {
+            return;
+        }
+        boolean isOpen = status == OrderRecord.STATUS_OPEN || status == OrderRecord.STATUS_UNTRIGGERED;
+        ResultRecord.STATUS.set(record, status);
+        ResultRecord.ORDER_ID.set(record, OrderRecord.ORDER_ID.get(order));
+        ResultRecord.FILLED_LOTS.set(record, OrderRecord.FILLED_LOTS.get(order));
+        ResultRecord.REMAINING_LOTS.set(record, isOpen ? OrderRecord.getRemainingLots(order) : 0);
+        ResultRecord.VALUE.set(record, OrderRecord.FILLED_NOTIONAL.get(order));
+    }
+
+    /** Updates the result if it describes this order already. */
+    public void refreshOrder(long order, int status) {
+        if (record != NO_RECORD && ResultRecord.ORDER_ID.get(record) == OrderRecord.ORDER_ID.get(order)) {
+            describeOrder(order, status);
+        }
+    }
+}

@@ -1,0 +1,281 @@
+package com.lucerna.exchange.engine.trading.wire;
+
+import static org.agrona.UnsafeApi.putInt;
+import static org.agrona.UnsafeApi.putLong;
+
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.state.AccountRecord;
+import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.ClientOrderIds;
+import com.lucerna.exchange.engine.state.ConditionRecord;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.Market;
+import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.Trade;
+import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
+import com.lucerna.exchange.protocol.sbe.BalanceReason;
+import com.lucerna.exchange.protocol.sbe.BookAction;
+import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
+import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.FundingEventEncoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.PriceEventEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
+import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/**
+ * Appends the events of the market and account streams, and the outputs for gateways. The five frequent messages are
+ * written at the generated encoders' offsets; the others use the encoders. Records collect in a native buffer that stays in
+ * the cache, because the JIT compiler fences unchecked stores to an array, and the caller's array is cold.
+ */
+public final class EventWriter {
+    private static final int FLUSH_THRESHOLD_BYTES = 4 << 10;
+    /** Exceeds the threshold by more than the longest record. */
+    private static final int BUFFER_BYTES = 8 << 10;
+
+    private static final int RESULT_HEADER = MessageWriter.getHeader(ResultEncoder.TEMPLATE_ID);
+    private static final int BOOK_EVENT_HEADER = MessageWriter.getHeader(BookEventEncoder.TEMPLATE_ID);
+    private static final int TRADE_EVENT_HEADER = MessageWriter.getHeader(TradeEventEncoder.TEMPLATE_ID);
+    private static final int ORDER_EVENT_HEADER = MessageWriter.getHeader(OrderEventEncoder.TEMPLATE_ID);
+    private static final int FILL_EVENT_HEADER = MessageWriter.getHeader(FillEventEncoder.TEMPLATE_ID);
+
+    private final ExchangeState state;
+    private final long global;
+    private final long accountsAddress;
+    private final long bufferAddress;
+    private final long flushAddress;
+    private final UnsafeBuffer buffer;
+    private final Table accountTable;
+    private final PriceEventEncoder priceEvent = new PriceEventEncoder();
+    private final FundingEventEncoder fundingEvent = new FundingEventEncoder();
+    private final BalanceEventEncoder balanceEvent = new BalanceEventEncoder();
+    private OutputBuffer output = new OutputBuffer(0);
+    private long endAddress;
+
+    public EventWriter(ExchangeState state) {
+        this.state = state;
+        global = state.global;
+        accountTable = state.accounts.table;
+        accountsAddress = accountTable.getAddress();
+        bufferAddress = state.store.createRegion("output buffer", BUFFER_BYTES).appendBytes(BUFFER_BYTES);
+        flushAddress = bufferAddress + FLUSH_THRESHOLD_BYTES;
+        endAddress = bufferAddress;
+        buffer = new UnsafeBuffer(bufferAddress, BUFFER_BYTES);
+    }
+
+    public void setOutput(OutputBuffer output) {
+        this.output = output;
+    }
+
+    /** Passes the buffered records to the output. It must end each batch. */
+    public void flushRecords() {
+        int version = RulesVersion.getMessageVersion(state.getRulesVersion());
+        output.appendRecords(
+                bufferAddress,
+                MessageVersions.downgradeRecords(buffer, 0, (int) (endAddress - bufferAddress), version));
+        endAddress = bufferAddress;
+    }
+
+    /** Appends a fixed-size message with a zeroed block, and returns its encoder, which is valid until the next message. */
+    public <T extends MessageEncoderFlyweight> T beginMessage(T encoder, int route, int key) {
+        long message = appendMessage(0, encoder.sbeBlockLength(), route, key) - Messages.HEADER_BYTES;
+        return MessageWriter.beginMessage(encoder, buffer, (int) (message - bufferAddress));
+    }
+
+    public void emitResult(int shardId, int sessionId, int connectionId, long record, int workCount) {
+        long block = appendMessage(RESULT_HEADER, ResultEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_GATEWAY, shardId);
+
+        putInt(block + ResultEncoder.sessionIdEncodingOffset(), sessionId);
+        putInt(block + ResultEncoder.connectionIdEncodingOffset(), connectionId);
+        putLong(block + ResultEncoder.sequenceEncodingOffset(), ResultRecord.SEQUENCE.get(record));
+        putLong(block + ResultEncoder.positionEncodingOffset(), ResultRecord.POSITION.get(record));
+        putByte(block + ResultEncoder.codeEncodingOffset(), ResultRecord.CODE.get(record));
+        putByte(block + ResultEncoder.statusEncodingOffset(), ResultRecord.STATUS.get(record));
+        putLong(block + ResultEncoder.orderIdEncodingOffset(), ResultRecord.ORDER_ID.get(record));
+        putLong(block + ResultEncoder.filledLotsEncodingOffset(), ResultRecord.FILLED_LOTS.get(record));
+        putLong(block + ResultEncoder.remainingLotsEncodingOffset(), ResultRecord.REMAINING_LOTS.get(record));
+        putLong(block + ResultEncoder.valueEncodingOffset(), ResultRecord.VALUE.get(record));
+        putLong(block + ResultEncoder.timeMsEncodingOffset(), ResultRecord.TIME_MS.get(record));
+        putInt(block + ResultEncoder.workCountEncodingOffset(), workCount);
+    }
+
+    /** Returns the event's sequence number. */
+    public long emitBookEvent(Market market, BookAction action, long order, int priceTicks, int remainingLots) {
+        long sequence = takeMarketSequence(market);
+        long block =
+                appendMessage(BOOK_EVENT_HEADER, BookEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_MARKET, market.id);
+
+        putLong(block + BookEventEncoder.sequenceEncodingOffset(), sequence);
+        putShort(block + BookEventEncoder.marketIdEncodingOffset(), market.id);
+        putByte(block + BookEventEncoder.actionEncodingOffset(), action.value());
+        putByte(block + BookEventEncoder.sideEncodingOffset(), OrderRecord.getSide(order));
+        putLong(block + BookEventEncoder.orderIdEncodingOffset(), OrderRecord.ORDER_ID.get(order));
+        putLong(block + BookEventEncoder.priceTicksEncodingOffset(), priceTicks);
+        putLong(block + BookEventEncoder.remainingLotsEncodingOffset(), remainingLots);
+        return sequence;
+    }
+
+    /** Assigns the trade's id. */
+    public void emitTradeEvent(
+            Trade trade, FillKind kind, long makerOrderId, long takerOrderId, int makerRemainingLots) {
+        trade.id = takeMarketSequence(trade.market);
+        GlobalRecord.FILL_COUNT.add(global, 1);
+        long block = appendMessage(
+                TRADE_EVENT_HEADER, TradeEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_MARKET, trade.market.id);
+
+        putLong(block + TradeEventEncoder.sequenceEncodingOffset(), trade.id);
+        putShort(block + TradeEventEncoder.marketIdEncodingOffset(), trade.market.id);
+        putByte(block + TradeEventEncoder.takerSideEncodingOffset(), trade.takerSide);
+        putByte(block + TradeEventEncoder.kindEncodingOffset(), kind.value());
+        putLong(block + TradeEventEncoder.makerOrderIdEncodingOffset(), makerOrderId);
+        putLong(block + TradeEventEncoder.takerOrderIdEncodingOffset(), takerOrderId);
+        putLong(block + TradeEventEncoder.priceTicksEncodingOffset(), trade.priceTicks);
+        putLong(block + TradeEventEncoder.lotsEncodingOffset(), trade.lots);
+        putLong(block + TradeEventEncoder.makerRemainingLotsEncodingOffset(), makerRemainingLots);
+        putLong(block + TradeEventEncoder.timeMsEncodingOffset(), GlobalRecord.TIME_MS.get(global));
+    }
+
+    /** Also records the event's time in the order, for queries. */
+    public void emitOrderEvent(long order, int status, OrderReason reason) {
+        if (reason != OrderReason.PLACED) {
+            state.lastOrderEvents.recordUpdate(order, status);
+        }
+        long condition = state.knownOrders.getCondition(order);
+        int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        int attributes = OrderRecord.ATTRIBUTES.get(order);
+        long id = OrderRecord.CLIENT_ORDER_ID.getAddress(order);
+        int idLength = (attributes & OrderRecord.HAS_CLIENT_ORDER_ID) == 0 ? 0 : ClientOrderIds.getLength(id);
+        long sequence = takeAccountSequence(Accounts.getAccount(accountsAddress, accountId));
+        long block = appendMessage(
+                ORDER_EVENT_HEADER,
+                OrderEventEncoder.BLOCK_LENGTH + 1 + idLength,
+                OutputRecord.ROUTE_ACCOUNT,
+                accountId);
+
+        putLong(block + OrderEventEncoder.sequenceEncodingOffset(), sequence);
+        putShort(block + OrderEventEncoder.marketIdEncodingOffset(), OrderRecord.MARKET_ID.get(order));
+        putByte(block + OrderEventEncoder.sideEncodingOffset(), OrderRecord.unpackSide(attributes));
+        putByte(block + OrderEventEncoder.timeInForceEncodingOffset(), OrderRecord.unpackTimeInForce(attributes));
+        putByte(block + OrderEventEncoder.flagsEncodingOffset(), OrderRecord.unpackFlags(attributes));
+        putByte(block + OrderEventEncoder.statusEncodingOffset(), status);
+        putByte(block + OrderEventEncoder.reasonEncodingOffset(), reason.value());
+        putLong(block + OrderEventEncoder.orderIdEncodingOffset(), OrderRecord.ORDER_ID.get(order));
+        putLong(block + OrderEventEncoder.priceTicksEncodingOffset(), OrderRecord.PRICE_TICKS.get(order));
+        putLong(block + OrderEventEncoder.quantityLotsEncodingOffset(), OrderRecord.QUANTITY_LOTS.get(order));
+        putLong(block + OrderEventEncoder.filledLotsEncodingOffset(), OrderRecord.FILLED_LOTS.get(order));
+        putLong(block + OrderEventEncoder.timeMsEncodingOffset(), GlobalRecord.TIME_MS.get(global));
+        putLong(block + OrderEventEncoder.filledNotionalEncodingOffset(), OrderRecord.FILLED_NOTIONAL.get(order));
+        putInt(
+                block + OrderEventEncoder.triggerPriceTicksEncodingOffset(),
+                ConditionRecord.TRIGGER_PRICE_TICKS.get(condition));
+        putByte(block + OrderEventEncoder.triggerKindEncodingOffset(), ConditionRecord.TRIGGER_KIND.get(condition));
+        putByte(
+                block + OrderEventEncoder.hasTriggeredEncodingOffset(),
+                state.lastOrderEvents.hasTriggered(order) ? 1 : 0);
+        putLong(block + OrderEventEncoder.expireTimeMsEncodingOffset(), ConditionRecord.EXPIRE_TIME_MS.get(condition));
+        putByte(block + OrderEventEncoder.BLOCK_LENGTH, idLength);
+        if (idLength > 0) {
+            UnsafeApi.copyMemory(id, block + OrderEventEncoder.BLOCK_LENGTH + 1, idLength);
+        }
+    }
+
+    public void emitFillEvent(
+            Trade trade, long position, int side, FillKind kind, long orderId, long fee, long realizedPnl) {
+        int accountId = PositionRecord.ACCOUNT_ID.get(position);
+        long account = Accounts.getAccount(accountsAddress, accountId);
+        long sequence = takeAccountSequence(account);
+        long block =
+                appendMessage(FILL_EVENT_HEADER, FillEventEncoder.BLOCK_LENGTH, OutputRecord.ROUTE_ACCOUNT, accountId);
+
+        putLong(block + FillEventEncoder.sequenceEncodingOffset(), sequence);
+        putInt(block + FillEventEncoder.accountIdEncodingOffset(), accountId);
+        putShort(block + FillEventEncoder.marketIdEncodingOffset(), trade.market.id);
+        putByte(block + FillEventEncoder.sideEncodingOffset(), side);
+        putByte(block + FillEventEncoder.kindEncodingOffset(), kind.value());
+        putLong(block + FillEventEncoder.tradeIdEncodingOffset(), trade.id);
+        putLong(block + FillEventEncoder.orderIdEncodingOffset(), orderId);
+        putLong(block + FillEventEncoder.priceTicksEncodingOffset(), trade.priceTicks);
+        putLong(block + FillEventEncoder.lotsEncodingOffset(), trade.lots);
+        putLong(block + FillEventEncoder.feeEncodingOffset(), fee);
+        putLong(block + FillEventEncoder.realizedPnlEncodingOffset(), realizedPnl);
+        putLong(block + FillEventEncoder.positionLotsEncodingOffset(), PositionRecord.LOTS.get(position));
+        putLong(block + FillEventEncoder.positionCostEncodingOffset(), PositionRecord.COST.get(position));
+        putLong(block + FillEventEncoder.cashEncodingOffset(), AccountRecord.CASH.get(account));
+        putLong(block + FillEventEncoder.timeMsEncodingOffset(), GlobalRecord.TIME_MS.get(global));
+    }
+
+    public void emitBalanceEvent(long account, int marketId, BalanceReason reason, long amount) {
+        beginMessage(balanceEvent, OutputRecord.ROUTE_ACCOUNT, AccountRecord.ACCOUNT_ID.get(account))
+                .sequence(takeAccountSequence(account))
+                .marketId(marketId)
+                .reason(reason)
+                .amount(amount)
+                .cash(AccountRecord.CASH.get(account))
+                .timeMs(GlobalRecord.TIME_MS.get(global));
+    }
+
+    public void emitPriceEvent(Market market) {
+        beginMessage(priceEvent, OutputRecord.ROUTE_MARKET, market.id)
+                .sequence(takeMarketSequence(market))
+                .marketId(market.id)
+                .mode(MarketMode.get((short) MarketRecord.MODE.get(market.record)))
+                .indexPriceTicks(MarketRecord.INDEX_PRICE_TICKS.get(market.record))
+                .markPriceTicks(market.getMarkTicks())
+                .timeMs(GlobalRecord.TIME_MS.get(global));
+    }
+
+    public void emitFundingEvent(Market market, long ratePpb) {
+        beginMessage(fundingEvent, OutputRecord.ROUTE_MARKET, market.id)
+                .sequence(takeMarketSequence(market))
+                .marketId(market.id)
+                .ratePpb(ratePpb)
+                .indexPriceTicks(MarketRecord.INDEX_PRICE_TICKS.get(market.record))
+                .timeMs(GlobalRecord.TIME_MS.get(global));
+    }
+
+    /** Appends a record with its message header, and returns the address of the block, of which the caller writes all. */
+    private long appendMessage(int header, int length, int route, int key) {
+        if (endAddress > flushAddress) {
+            flushRecords();
+        }
+        long message = endAddress + OutputRecord.HEADER_BYTES;
+        putLong(endAddress, OutputRecord.packHeader(route, key, Messages.HEADER_BYTES + length));
+        putInt(message, header);
+        endAddress = message + Messages.HEADER_BYTES + length;
+        return message + Messages.HEADER_BYTES;
+    }
+
+    private static void putShort(long address, int value) {
+        UnsafeApi.putShort(address, (short) value);
+    }
+
+    private static void putByte(long address, int value) {
+        UnsafeApi.putByte(address, (byte) value);
+    }
+
+    private static long takeMarketSequence(Market market) {
+        market.prepareWrite();
+        return MarketRecord.SEQUENCE.add(market.record, 1);
+    }
+
+    private long takeAccountSequence(long account) {
+        accountTable.prepareWrite(account);
+        return AccountRecord.SEQUENCE.add(account, 1);
+    }
+}
