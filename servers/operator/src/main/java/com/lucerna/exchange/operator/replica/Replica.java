@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The consensus agent's side of execution: submits entries to the engine agent and hashes their outputs. A batch is
  * submitted as soon as a majority has received it, so that it executes while it is being synced
- * (journal/execution-during-sync.md). Every other entry has effects outside the engine, and waits for its commit.
+ * (journal/execution-during-sync.md). Every other entry has effects outside the engine, and waits for its commit. So
+ * does a standby cluster, whose lag must show a slow disk.
  */
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -164,7 +165,7 @@ public final class Replica {
         if (reader.getType() == EntryType.APPLICATION) {
             entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength());
             boolean isMissingEntries = committedState.isMissingEntriesBefore(entry);
-            if (!isCommitted && (isMissingEntries || entry.getKind() != EntryKind.BATCH)) {
+            if (!isCommitted && (isMissingEntries || entry.getKind() != EntryKind.BATCH || !isActivated())) {
                 commitRequiredIndex = index;
                 return false;
             }
