@@ -125,8 +125,9 @@ public final class EngineAgent implements Agent {
         long startNs = clock.nanoTime();
         prefetcher.prefetchEntries(current.getEngine(), entryByDistance);
         slot.hasEffect = current.applyEntry(entry.wrap(slot.getInput(), 0, slot.inputLength), slot.getOutput());
+        slot.executionNs = clock.nanoTime() - startNs;
         if (!slot.hasEffect || !entry.getKind().isEpochEnd()) {
-            executionNs.recordValue(clock.nanoTime() - startNs);
+            executionNs.recordValue(slot.executionNs);
         } else if (current.getEngine().isFrozen()) {
             // Waiting would stall matching. The registry tolerates an epoch without a checkpoint.
             skippedSnapshots.increment();

@@ -47,6 +47,7 @@ public final class Slot {
 
     // Written by the engine agent: the state after this slot.
     public boolean hasEffect;
+    public long executionNs;
     public long position;
     public long timeMs;
     public boolean hasPendingWork;

@@ -10,7 +10,7 @@ public final class EngineOutlook {
     private long position;
     private long timeMs;
     private boolean hasPendingWork;
-    private int outputBytes;
+    private long executionNs;
     private long nextDeadlineMs = Engine.NO_DEADLINE;
     private long depositCursor;
     private @Nullable EpochSchedule epochSchedule;
@@ -19,7 +19,7 @@ public final class EngineOutlook {
         position = slot.position;
         timeMs = slot.timeMs;
         hasPendingWork = slot.hasPendingWork;
-        outputBytes = slot.hasEffect ? slot.getOutput().getLength() : outputBytes;
+        executionNs = slot.hasEffect ? slot.executionNs : executionNs;
         nextDeadlineMs = slot.nextDeadlineMs;
         depositCursor = slot.depositCursor;
         epochSchedule = slot.epochSchedule;
@@ -37,9 +37,9 @@ public final class EngineOutlook {
         return hasPendingWork;
     }
 
-    /** Returns the length of the outputs of the last entry that took effect. */
-    public int getOutputBytes() {
-        return outputBytes;
+    /** Returns how long the last entry that took effect ran. */
+    public long getExecutionNs() {
+        return executionNs;
     }
 
     public long getNextDeadlineMs() {

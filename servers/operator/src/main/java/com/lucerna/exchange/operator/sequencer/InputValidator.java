@@ -4,10 +4,8 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
-import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
@@ -19,17 +17,12 @@ import org.agrona.DirectBuffer;
  */
 final class InputValidator {
     private static final int MAX_INPUTS_BYTES = 64 << 10;
-    private static final int FIRST_COMMAND_OFFSET = Messages.HEADER_BYTES
-            + RequestsInputDecoder.BLOCK_LENGTH
-            + RequestsInputDecoder.commandsHeaderLength()
-            + MessageList.LENGTH_BYTES;
 
     private final Frame input = new Frame();
     private final SourceInputDecoder sourceDecoder = new SourceInputDecoder();
     private final ShardLostInputDecoder lostDecoder = new ShardLostInputDecoder();
 
-    /** Returns whether a frame begins with a command that may start a risk scan. That is only a hint for batching. */
-    boolean checkInputs(int shardId, DirectBuffer buffer, int offset, int length) {
+    void checkInputs(int shardId, DirectBuffer buffer, int offset, int length) {
         if (length > MAX_INPUTS_BYTES || MessageList.countMessages(buffer, offset, length) < 1) {
             throw new MalformedFrameException(
                     "inputs of length=" + length + " are not a message list of 1 to " + MAX_INPUTS_BYTES + " bytes");
@@ -37,7 +30,7 @@ final class InputValidator {
         if (Messages.getTemplateId(buffer, offset + MessageList.LENGTH_BYTES) != SourceInputDecoder.TEMPLATE_ID) {
             throw new MalformedFrameException("inputs do not start with a SourceInput");
         }
-        boolean mayStartWork = false;
+
         for (int item = offset; item < offset + length; item = MessageList.getNextItemOffset(buffer, item)) {
             input.wrap(buffer, item + MessageList.LENGTH_BYTES, MessageList.getMessageLength(buffer, item));
             int namedShardId = switch (input.getTemplateId()) {
@@ -53,17 +46,6 @@ final class InputValidator {
             if (namedShardId != shardId) {
                 throw new MalformedFrameException("shardId=" + shardId + " sent an input of shardId=" + namedShardId);
             }
-            mayStartWork |= beginsWithRiskCommand();
         }
-        return mayStartWork;
-    }
-
-    private boolean beginsWithRiskCommand() {
-        if (input.getTemplateId() != RequestsInputDecoder.TEMPLATE_ID
-                || input.getLength() < FIRST_COMMAND_OFFSET + Messages.HEADER_BYTES) {
-            return false;
-        }
-        int templateId = Messages.getTemplateId(input.getBuffer(), input.getOffset() + FIRST_COMMAND_OFFSET);
-        return templateId == ReportPricesDecoder.TEMPLATE_ID || templateId == AdministerDecoder.TEMPLATE_ID;
     }
 }

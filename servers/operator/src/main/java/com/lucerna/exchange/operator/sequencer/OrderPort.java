@@ -231,9 +231,9 @@ public final class OrderPort extends FrameListener {
                 InputsDecoder inputs = frame.decode(inputsDecoder);
                 int length = frame.getDataLength(Integer.BYTES);
                 int offset = frame.getDataOffset(Integer.BYTES);
-                boolean mayStartWork = validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
+                validator.checkInputs(shard.id, frame.getBuffer(), offset, length);
                 if (inputs.generation() == spec.getGeneration()) {
-                    sequencer.offerInputs(inputs.term(), frame.getBuffer(), offset, length, mayStartWork);
+                    sequencer.offerInputs(inputs.term(), frame.getBuffer(), offset, length);
                 }
             }
             case LinkQueryDecoder.TEMPLATE_ID -> {

@@ -26,16 +26,6 @@ public final class Sequencer {
     /** Blue measures green's lag in log time, which must therefore advance while a handoff is announced. */
     private static final long ANNOUNCED_BATCH_INTERVAL_MS = 5;
 
-    /** Beyond this, inputs wait and form a larger batch, which costs less and is not acknowledged any later. */
-    private static final int MAX_OUTSTANDING_PARTIAL_BATCHES = 64;
-    /** Every batch runs one slice of pending work, so small batches would queue slices faster than they execute. */
-    private static final int MAX_OUTSTANDING_SLICES = 6;
-
-    /** A slice with this much output, such as one of liquidations, takes so long that fewer keep the engine busy. */
-    private static final int LONG_SLICE_OUTPUT_BYTES = 32 << 10;
-
-    private static final int MAX_OUTSTANDING_LONG_SLICES = 4;
-
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final OperatorSettings settings;
@@ -48,7 +38,7 @@ public final class Sequencer {
     private final LogSpace logSpace;
     private final InputQueue inputs;
     private final ReadQueue reads;
-    private final SliceCounter slices = new SliceCounter();
+
     private final MessageListWriter ownInputs = new MessageListWriter();
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
     private boolean isAccepting;
@@ -102,12 +92,9 @@ public final class Sequencer {
     }
 
     /** Queues a checked message list that a gateway addressed to the leader of {@code term}, or drops it. */
-    void offerInputs(long term, DirectBuffer buffer, int offset, int length, boolean mayStartWork) {
+    void offerInputs(long term, DirectBuffer buffer, int offset, int length) {
         if (isAccepting && term == acceptingTerm) {
             inputs.addInputs(buffer, offset, length);
-            if (mayStartWork) {
-                slices.onStartInputQueued(inputs.getAddedBytes());
-            }
         }
     }
 
@@ -141,7 +128,7 @@ public final class Sequencer {
                 && appender.getOutstandingBytes() < settings.maxUnverifiedBytes()
                 && inputs.appendBatch(appender, timeMs)) {
             reads.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes());
-            slices.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes(), replica.getHashedIndex());
+
             entryCount++;
         }
         return entryCount;
@@ -157,12 +144,7 @@ public final class Sequencer {
     private boolean isBatchDue(ClusterState state, long timeMs) {
         EngineOutlook outlook = replica.getOutlook();
         int outstandingCount = appender.getOutstandingCount();
-        int maxSliceCount = outlook.getOutputBytes() >= LONG_SLICE_OUTPUT_BYTES
-                ? MAX_OUTSTANDING_LONG_SLICES
-                : MAX_OUTSTANDING_SLICES;
-        if (outstandingCount >= MAX_OUTSTANDING_PARTIAL_BATCHES
-                || slices.countSlices(outstandingCount, replica.getHashedIndex(), outlook.hasPendingWork())
-                        >= maxSliceCount) {
+        if (outstandingCount >= BatchWindow.getMaxPartialCount(outlook.hasPendingWork(), outlook.getExecutionNs())) {
             return inputs.hasFullBatch();
         }
         if (inputs.getQueuedBytes() > 0 || reads.needsEntry()) {
@@ -172,7 +154,8 @@ public final class Sequencer {
                 state.getPhase() == HandoffPhase.ANNOUNCED ? ANNOUNCED_BATCH_INTERVAL_MS : IDLE_BATCH_INTERVAL_MS;
         boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
                 && (state.getTimeMs() < outlook.getNextDeadlineMs() || outstandingCount == 0);
-        return outlook.hasPendingWork() || isTimerDue || timeMs - state.getTimeMs() >= intervalMs;
+        boolean isSliceDue = outlook.hasPendingWork() && outstandingCount < BatchWindow.getMaxEmptyCount();
+        return isSliceDue || isTimerDue || timeMs - state.getTimeMs() >= intervalMs;
     }
 
     private void queueDeposits() {

@@ -1,17 +1,13 @@
 package com.lucerna.exchange.operator.sequencer;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageListWriter;
-import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
-import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
-import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import org.junit.jupiter.api.Test;
@@ -28,25 +24,6 @@ class InputValidatorTest {
         inputs.end(inputs.begin(new DisconnectInputEncoder()));
         inputs.end(inputs.begin(new ShardLostInputEncoder()).shardId(SHARD_ID));
         assertThatCode(() -> checkInputs(inputs.getLength())).doesNotThrowAnyException();
-    }
-
-    @Test
-    void reportsAFrameThatBeginsWithAPriceReport() {
-        addSource(SHARD_ID);
-        var commands = new MessageListWriter();
-        addRequests(commands);
-        commands.end(commands.begin(new CancelOrderEncoder()).clientOrderId(""));
-        addRequests(commands);
-        assertThat(new InputValidator().checkInputs(SHARD_ID, inputs.getBuffer(), 0, inputs.getLength()))
-                .isFalse();
-
-        commands.clear();
-        ReportPricesEncoder report = commands.begin(new ReportPricesEncoder());
-        report.pricesCount(0);
-        commands.end(report);
-        addRequests(commands);
-        assertThat(new InputValidator().checkInputs(SHARD_ID, inputs.getBuffer(), 0, inputs.getLength()))
-                .isTrue();
     }
 
     @Test
@@ -81,10 +58,6 @@ class InputValidatorTest {
         addSource(SHARD_ID);
         inputs.end(inputs.begin(new LoginInputEncoder()));
         checkRejected(inputs.getLength() - 1, "not a message list");
-    }
-
-    private void addRequests(MessageListWriter commands) {
-        inputs.end(inputs.begin(new RequestsInputEncoder()).putCommands(commands.getBuffer(), 0, commands.getLength()));
     }
 
     private void addSource(int shardId) {

@@ -1,0 +1,28 @@
+package com.lucerna.exchange.operator.sequencer;
+
+/**
+ * How many unverified batches the leader keeps in flight. Every batch also runs a slice of the engine's pending work, so
+ * small batches could queue slices faster than they execute, and orders would wait behind that queue.
+ */
+final class BatchWindow {
+    /** Beyond this, inputs wait and form a larger batch, which costs less and is not acknowledged any later. */
+    private static final int MAX_BATCH_COUNT = 64;
+    /** Keeps the engine busy while earlier batches are synced and verified. */
+    private static final int MIN_BATCH_COUNT = 4;
+
+    private static final long MAX_QUEUED_EXECUTION_NS = 1_000_000;
+
+    private BatchWindow() {}
+
+    /** Returns the count from which only full batches are appended, given the duration of the last one. */
+    static int getMaxPartialCount(boolean hasPendingWork, long executionNs) {
+        return hasPendingWork
+                ? Math.clamp(MAX_QUEUED_EXECUTION_NS / Math.max(1, executionNs), MIN_BATCH_COUNT, MAX_BATCH_COUNT)
+                : MAX_BATCH_COUNT;
+    }
+
+    /** Returns the count up to which empty batches advance pending work. */
+    static int getMaxEmptyCount() {
+        return MIN_BATCH_COUNT;
+    }
+}
