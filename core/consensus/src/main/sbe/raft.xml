@@ -69,6 +69,16 @@
     <field name="successorId" id="2" type="int8"/>
   </sbe:message>
 
+  <!-- On the control link, while a follower's AppendReply is late. They extend a contact, and never establish one. -->
+  <sbe:message name="Heartbeat" id="10">
+    <field name="term" id="1" type="int64"/>
+    <field name="activeVoterMask" id="2" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="HeartbeatReply" id="11">
+    <field name="term" id="1" type="int64"/>
+    <field name="incarnation" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- The incarnation's REJOIN entry is committed, and durable on the receiver. -->
   <sbe:message name="RejoinGrant" id="7">
     <field name="term" id="1" type="int64"/>

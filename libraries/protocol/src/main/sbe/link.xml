@@ -40,6 +40,12 @@
     <field name="timeMs" id="7" type="int64"/>
     <field name="nextGeneration" id="8" type="int32"/>
     <field name="historyId" id="20" type="OptionalInt64" sinceVersion="2"/>
+    <field name="probeId" id="30" type="OptionalInt64" sinceVersion="2" description="Unless 0, asks for a ProbeReply"/>
+    <field name="isElected" id="31" type="Flag" sinceVersion="2" description="It leads the active cluster, whether or not it is ready for inputs"/>
+  </sbe:message>
+  <!-- Answers an OperatorStatus or a PeerStatus at once, so that its sender can time the link. -->
+  <sbe:message name="ProbeReply" id="185" sinceVersion="2">
+    <field name="probeId" id="1" type="int64"/>
   </sbe:message>
   <!-- A message list of inputs, at most 64 KiB, starting with a SourceInput. Dropped unless the operator leads that
        generation and term. -->
@@ -134,12 +140,16 @@
   </sbe:message>
 
   <!-- ===== Peer port, within one cluster. Raft's own messages share the link ===== -->
-  <!-- The first frame of a link, then every 100 ms. canLead: the sender has a current state and log space. -->
+  <!-- The first frame of a link, then every 50 ms. canLead: the sender has a current state and log space. -->
   <sbe:message name="PeerStatus" id="200">
     <field name="timeMs" id="1" type="int64"/>
     <field name="canLead" id="2" type="Flag"/>
     <field name="position" id="3" type="int64" description="Of the sender's state, or 0 while it has none"/>
     <field name="targetPosition" id="4" type="int64" description="From the leader: the receiver should load a snapshot at or after it; or 0"/>
+    <field name="probeId" id="30" type="OptionalInt64" sinceVersion="2" description="Unless 0, asks for a ProbeReply and offers a control link"/>
+    <field name="reachedShardCount" id="31" type="OptionalInt32" sinceVersion="2" description="The gateway shards that have answered the sender's probes for a second"/>
+    <field name="serviceDelayNs" id="32" type="OptionalInt64" sinceVersion="2" description="What the sender's links and CPU add to a request if it leads"/>
+    <field name="failedDelayNs" id="33" type="OptionalInt64" sinceVersion="2" description="That delay when it recently handed over to a better operator, or 0"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">
@@ -161,10 +171,11 @@
     <field name="verifiedPosition" id="1" type="int64"/>
     <field name="verifiedTimeMs" id="2" type="int64"/>
     <field name="isLeader" id="3" type="Flag"/>
+    <field name="reachedShardCount" id="30" type="OptionalInt32" sinceVersion="2" description="As in PeerStatus"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady
-       means that the sender leads and has reproduced a full state digest. -->
+       means that the sender leads, has reproduced a full state digest and reaches the gateways. -->
   <sbe:message name="CandidateReport" id="211">
     <field name="announcementId" id="1" type="int64"/>
     <field name="neededEpoch" id="2" type="int64"/>

@@ -110,6 +110,7 @@
   <sbe:message name="OutcomeUnknown" id="153">
     <field name="firstSequence" id="1" type="int64"/>
     <field name="count" id="2" type="uint16"/>
+    <field name="isCutOff" id="3" type="Flag" sinceVersion="2" description="The gateway reaches no leader, as with NO_MAJORITY; another gateway may"/>
   </sbe:message>
   <sbe:message name="ReadReply" id="154">
     <field name="readId" id="1" type="int64"/>

@@ -9,12 +9,14 @@ import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
 import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LogoutEncoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
@@ -288,6 +290,9 @@ public final class ExchangeSession {
                 // The window is full of requests whose outcome is unknown.
                 requests.refuseUnsent(nowMs - options.holdTimeoutMs(), Refusal.NO_MAJORITY);
             }
+            if (requests.getPendingCount() > 0) {
+                connector.repeatSearchIfCutOff();
+            }
             if (nowMs - lastSendMs >= HEARTBEAT_INTERVAL_MS) {
                 codecs.sendMessage(link, codecs.writer.begin(codecs.heartbeat));
                 scheduleFlush();
@@ -346,8 +351,10 @@ public final class ExchangeSession {
             silenceStartMs = lastReceiveMs;
         }
         switch (templateId) {
-            case ResultDecoder.TEMPLATE_ID ->
+            case ResultDecoder.TEMPLATE_ID -> {
+                connector.handleService();
                 requests.handleResult(Messages.wrapDecoder(codecs.result, buffer, offset));
+            }
             case RefusedDecoder.TEMPLATE_ID -> {
                 RefusedDecoder refused = Messages.wrapDecoder(codecs.refused, buffer, offset);
                 for (int index = 0; index < refused.count(); index++) {
@@ -356,18 +363,23 @@ public final class ExchangeSession {
                             Refusal.fromWire(refused.reason()),
                             refused.retryAfterMs());
                 }
+                moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
             case OutcomeUnknownDecoder.TEMPLATE_ID -> {
                 var unknown = Messages.wrapDecoder(new OutcomeUnknownDecoder(), buffer, offset);
                 for (int index = 0; index < unknown.count(); index++) {
                     requests.handleUnknown(unknown.firstSequence() + index);
                 }
+                moveIfCutOff(unknown.isCutOff() == Flag.YES);
             }
-            case ReadReplyDecoder.TEMPLATE_ID ->
+            case ReadReplyDecoder.TEMPLATE_ID -> {
+                connector.handleService();
                 reads.handleReply(Messages.wrapDecoder(codecs.readReply, buffer, offset));
+            }
             case ReadRefusedDecoder.TEMPLATE_ID -> {
                 var refused = Messages.wrapDecoder(new ReadRefusedDecoder(), buffer, offset);
                 reads.handleRefusal(refused.readId(), Refusal.fromWire(refused.reason()));
+                moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
             case SubscriptionReplyDecoder.TEMPLATE_ID ->
                 subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
@@ -381,6 +393,12 @@ public final class ExchangeSession {
         }
         if (requests.hasWaiting()) {
             scheduleFlush();
+        }
+    }
+
+    private void moveIfCutOff(boolean isGatewayCutOff) {
+        if (isGatewayCutOff) {
+            connector.handleCutOff();
         }
     }
 }

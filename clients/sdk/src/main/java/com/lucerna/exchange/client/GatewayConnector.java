@@ -32,6 +32,8 @@ final class GatewayConnector implements LinkListener {
 
     private static final int MIN_BACKOFF_MS = 20;
     private static final int MAX_BACKOFF_MS = 500;
+    private static final int MIN_SEARCH_INTERVAL_MS = 250;
+    private static final int MAX_SEARCH_INTERVAL_MS = 16_000;
     /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
     private static final int CONNECT_TIMEOUT_FACTOR = 2;
     /** Each timeout doubles the next one: abandoning queued handshakes in a login storm only lengthens the queue. */
@@ -63,6 +65,15 @@ final class GatewayConnector implements LinkListener {
     private long connectionNumber;
     private long historyId;
     private boolean isHistoryReplaced;
+
+    /** Whether the gateway's last answer said that it reaches no leader. */
+    private boolean isGatewayCutOff;
+
+    private boolean isSearching;
+    private int searchCount;
+    private int searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
+    private long nextSearchMs = Long.MIN_VALUE;
+    private int establishedIndex;
 
     GatewayConnector(ExchangeSession session, SessionGroup group, SessionOptions options) {
         this.session = session;
@@ -102,10 +113,40 @@ final class GatewayConnector implements LinkListener {
      * ever more sessions on the gateways that restart last.
      */
     void handleDraining() {
+        isSearching = false;
         if (orderIndex == preferredIndex) {
             startConnecting();
         } else {
             moveTo(preferredIndex);
+        }
+    }
+
+    /**
+     * Tries one other gateway, because this one reaches no leader. If the majority is lost every gateway refuses the login,
+     * so the session stays, and the interval between its attempts doubles.
+     */
+    void handleCutOff() {
+        isGatewayCutOff = true;
+        if (isConnecting || established == null || gatewayOrder.size() == 1 || group.getNowMs() < nextSearchMs) {
+            return;
+        }
+        nextSearchMs = group.getNowMs() + group.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
+        searchIntervalMs = Math.min(2 * searchIntervalMs, MAX_SEARCH_INTERVAL_MS);
+        isSearching = true;
+        moveTo((orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size());
+    }
+
+    /** Records that the cluster has answered through the present gateway. */
+    void handleService() {
+        isGatewayCutOff = false;
+        searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
+        nextSearchMs = Long.MIN_VALUE;
+    }
+
+    /** Continues the search for a session that gets no further refusal, because it waits for unknown outcomes. */
+    void repeatSearchIfCutOff() {
+        if (isGatewayCutOff) {
+            handleCutOff();
         }
     }
 
@@ -127,6 +168,7 @@ final class GatewayConnector implements LinkListener {
     @Nullable
     Link detachLink() {
         isConnecting = false;
+        isSearching = false;
         balancer.cancelComparison();
         closeCandidate();
         Link link = established;
@@ -195,6 +237,12 @@ final class GatewayConnector implements LinkListener {
 
     private void failAttempt(String reason) {
         closeCandidate();
+        if (isSearching && established != null) {
+            isSearching = false;
+            isConnecting = false;
+            orderIndex = establishedIndex;
+            return;
+        }
         InetSocketAddress address = options.gateways().get(getGatewayIndex());
         int completedRounds = ++failureCount / options.gateways().size();
         if (completedRounds == 0) {
@@ -297,6 +345,8 @@ final class GatewayConnector implements LinkListener {
                     previous.close();
                 }
                 established = link;
+                establishedIndex = orderIndex;
+                handleService();
                 balancer.handleLogin(orderIndex);
                 session.handleLogin(link, reply);
             }

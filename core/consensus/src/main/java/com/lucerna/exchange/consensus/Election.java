@@ -32,6 +32,11 @@ final class Election {
     /** The last term in which this node has voted since it had a leader, or 0. */
     private long votedTerm;
 
+    /** Until the deadline only this candidate gets a pre-vote, so that a rival neither splits nor aborts its election. */
+    private int supportedId;
+
+    private long supportDeadlineNs;
+
     Election(NodeState state, Outbox outbox, Recovery recovery, RandomGenerator random, Runnable onElected) {
         this.state = state;
         this.outbox = outbox;
@@ -51,14 +56,15 @@ final class Election {
 
     /** Restarts the election timeout; a leader calls it too, for the time after it steps down. */
     void onLeaderContact() {
-        deadlineNs = state.getNowNs() + state.getElectionTimeoutNs() + 2 * getStaggerNs();
+        deadlineNs = state.getNowNs() + state.electionTimeout.getLeaderTimeoutNs(state.getNowNs()) + 2 * getStaggerNs();
         isFirstAttempt = true;
         candidateTerm = 0;
         votedTerm = 0;
+        supportDeadlineNs = 0;
     }
 
-    void onLeaderLoss() {
-        state.recordLeaderLoss();
+    void onLeaderLoss(String reason) {
+        state.recordLeaderLoss(reason);
         deadlineNs = Math.min(deadlineNs, state.getNowNs() + getStaggerNs());
     }
 
@@ -120,6 +126,12 @@ final class Election {
             state.electionTimeout.recordDelay(state.getNowNs());
         }
         votedTerm = state.getTerm();
+        supportCandidate(state.getVotedFor(), state.getElectionTimeoutNs() / 2);
+    }
+
+    private void supportCandidate(int candidateId, long durationNs) {
+        supportedId = candidateId;
+        supportDeadlineNs = state.getNowNs() + durationNs;
     }
 
     private void setRandomDeadline() {
@@ -139,7 +151,9 @@ final class Election {
 
     void onPreVoteRequest(int candidateId, long term, LogPosition candidateLast) {
         LogPosition ownLast = state.getLastPosition();
-        boolean isEligible = term > state.getTerm() && !state.hasLiveLeader();
+        boolean isEligible = term > state.getTerm()
+                && !state.hasLiveLeader()
+                && (candidateId == supportedId || state.getNowNs() >= supportDeadlineNs);
         boolean isTieWon = isFirstAttempt
                 && state.getRole() == RaftRole.PRE_CANDIDATE
                 && candidateLast.equals(ownLast)
@@ -147,6 +161,7 @@ final class Election {
         boolean isGranted = isEligible && !isTieWon && isLogAcceptable(candidateLast);
         if (isGranted && isFirstAttempt) {
             isFirstAttempt = false;
+            supportCandidate(candidateId, 2 * state.heartbeatIntervalNs);
             state.setRole(RaftRole.FOLLOWER, RaftNode.NO_NODE);
             deadlineNs = Math.max(deadlineNs, state.getNowNs() + state.getElectionTimeoutNs() / 2);
         } else if (isEligible
@@ -176,6 +191,10 @@ final class Election {
             recordVote();
             isFirstAttempt = false;
             deadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
+        } else if (term == state.getTerm() && state.getRole() == RaftRole.FOLLOWER && isFirstAttempt) {
+            // The candidate can win without this vote.
+            isFirstAttempt = false;
+            deadlineNs = Math.max(deadlineNs, state.getNowNs() + state.getElectionTimeoutNs() / 2);
         }
         outbox.sendVoteReply(candidateId, isGranted);
     }

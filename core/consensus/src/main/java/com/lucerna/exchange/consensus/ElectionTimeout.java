@@ -3,11 +3,12 @@ package com.lucerna.exchange.consensus;
 /**
  * The election timeout of one node. It doubles while delays keep approaching it, as on starved CPUs, and halves once
  * they have ended. A delay counts only when it is over and only if it repeats, so an isolated failover runs on the
- * configured timeout.
+ * configured timeout, or on half of it if no heartbeat has been late for a while.
  */
 final class ElectionTimeout {
     private static final int MAX_FACTOR = 16;
     private static final int DELAYS_PER_DOUBLING = 3;
+    private static final int TAKEOVER_TIMEOUTS = 3;
     /** The time within which those delays must occur, in present timeouts. */
     private static final int DELAY_WINDOW_TIMEOUTS = 20;
     /** The time without a delay after which the timeout halves, in configured timeouts. */
@@ -18,7 +19,9 @@ final class ElectionTimeout {
     private long lastSilenceNs;
     private int delayCount;
     private long firstDelayNs;
+    private long takeoverEndNs;
     private long halvingDeadlineNs;
+    private long lastLateHeartbeatNs;
 
     ElectionTimeout(long configuredNs) {
         this.configuredNs = configuredNs;
@@ -29,10 +32,28 @@ final class ElectionTimeout {
         return timeoutNs;
     }
 
+    /** A new leader is briefly given longer, because all the gateways' resends reach it at once, on code not yet compiled. */
+    void recordLeaderChange(long nowNs) {
+        takeoverEndNs = nowNs + TAKEOVER_TIMEOUTS * configuredNs;
+    }
+
+    /** Returns the silence after which a follower gives up its leader. */
+    long getLeaderTimeoutNs(long nowNs) {
+        if (nowNs < takeoverEndNs) {
+            return Math.max(timeoutNs, 2 * configuredNs);
+        }
+        boolean isPunctual =
+                timeoutNs == configuredNs && nowNs - lastLateHeartbeatNs > HALVING_INTERVAL_TIMEOUTS * configuredNs;
+        return isPunctual ? configuredNs / 2 : timeoutNs;
+    }
+
     /** Takes the time since the last contact with the leader or, on the leader, with a majority. */
     void sampleSilence(long nowNs, long silenceNs) {
         if (silenceNs < lastSilenceNs && lastSilenceNs > timeoutNs / 2) {
             recordDelay(nowNs);
+        }
+        if (silenceNs < lastSilenceNs && lastSilenceNs > configuredNs / 4) {
+            lastLateHeartbeatNs = nowNs;
         }
         lastSilenceNs = silenceNs;
         if (silenceNs > timeoutNs / 4) {

@@ -22,6 +22,9 @@ final class FollowerProgress {
     long incarnation;
     boolean isVoter;
 
+    /** False if its snapshot lies beyond the leader's log. Check-quorum does not count such a follower. */
+    boolean canFollow;
+
     /** The index of the present incarnation's REJOIN entry, or 0. */
     long rejoinIndex;
 
@@ -31,6 +34,7 @@ final class FollowerProgress {
     long nextGrantNs;
     long lastReplyNs;
     long nextHeartbeatNs;
+    long nextControlHeartbeatNs;
     long sentCommitIndex;
     long sentDurableIndex;
 

@@ -86,9 +86,26 @@ final class LeaderReplication {
         for (FollowerProgress follower : followers) {
             workCount += sender.sendRequests(follower, newBytes, activeVoterMask);
             grantRejoin(follower);
+            sendControlHeartbeat(follower, activeVoterMask);
         }
         newBytes = 0;
         return workCount;
+    }
+
+    /** A late reply may wait behind entries or a lost packet, or its request did. Neither means that a node has failed. */
+    private void sendControlHeartbeat(FollowerProgress follower, int activeVoterMask) {
+        long nowNs = state.getNowNs();
+        if (nowNs - follower.lastReplyNs > 2 * state.heartbeatIntervalNs && nowNs >= follower.nextControlHeartbeatNs) {
+            follower.nextControlHeartbeatNs = nowNs + state.heartbeatIntervalNs;
+            outbox.sendHeartbeat(follower.nodeId, activeVoterMask);
+        }
+    }
+
+    void onHeartbeatReply(int nodeId, long incarnation) {
+        FollowerProgress follower = getFollower(nodeId);
+        if (follower.incarnation == incarnation && follower.canFollow) {
+            follower.lastReplyNs = state.getNowNs();
+        }
     }
 
     private void appendControlEntries() {
@@ -188,8 +205,8 @@ final class LeaderReplication {
         }
         follower.incarnation = reply.incarnation();
         follower.isVoter |= MessageFields.decodeFlag(reply.isRecoveredRaw());
-        // Followers whose snapshots lie beyond this log cannot follow it, so check-quorum does not count them.
-        if (status != AppendStatus.PRUNED) {
+        follower.canFollow = status != AppendStatus.PRUNED;
+        if (follower.canFollow) {
             follower.lastReplyNs = state.getNowNs();
         }
         if (status == AppendStatus.MISMATCH) {

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
 final class LeadershipMonitor {
     private static final int ELECTION_TIMEOUTS_PER_STALL = 5;
+    private static final int MAX_ELECTION_TIMEOUTS_PER_TRANSFER = 7;
+    private static final String RESIGNATION_REASON = "was stopping or had no state";
 
     private final NodeState state;
     private final Outbox outbox;
@@ -14,6 +16,9 @@ final class LeadershipMonitor {
     private long logHealthyNs;
     private long lastDurableIndex;
     private @Nullable FollowerProgress successor;
+    private long successorMatchIndex;
+    private String transferReason = "";
+    private long transferLimitNs;
     private long transferDeadlineNs;
     private boolean isSuccessorNotified;
     private boolean mustStepDown;
@@ -36,18 +41,20 @@ final class LeadershipMonitor {
         return successor != null;
     }
 
-    void startTransfer(int successorId) {
+    void startTransfer(int successorId, String reason) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
             transferDeadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
             isSuccessorNotified = false;
+            transferReason = reason;
+            transferLimitNs = state.getNowNs() + MAX_ELECTION_TIMEOUTS_PER_TRANSFER * state.getElectionTimeoutNs();
         }
     }
 
     /** Transfers leadership if possible, and steps down otherwise. */
     void resign() {
         mustStepDown = true;
-        startTransfer(RaftNode.NO_NODE);
+        startTransfer(RaftNode.NO_NODE, RESIGNATION_REASON);
     }
 
     private @Nullable FollowerProgress findBestVoter() {
@@ -67,10 +74,17 @@ final class LeadershipMonitor {
         }
         checkLogHealth(nowNs);
         if (successor != null) {
+            // A slow leader needs longer than a timeout to send the entries that the successor lacks.
+            if (successor.matchIndex != successorMatchIndex) {
+                successorMatchIndex = successor.matchIndex;
+                transferDeadlineNs = Math.min(transferLimitNs, nowNs + state.getElectionTimeoutNs());
+            }
             if (nowNs >= transferDeadlineNs) {
                 successor = null;
+                state.setTransferReason(null);
             } else if (!isSuccessorNotified && successor.matchIndex == state.log.getLastIndex()) {
                 isSuccessorNotified = true;
+                state.setTransferReason(transferReason);
                 outbox.sendStepDown(successor.nodeId, successor.nodeId);
             }
         }
@@ -88,7 +102,7 @@ final class LeadershipMonitor {
             logHealthyNs = nowNs;
         } else if (nowNs - logHealthyNs > ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
             logHealthyNs = nowNs;
-            startTransfer(RaftNode.NO_NODE);
+            startTransfer(RaftNode.NO_NODE, "had a stalled or full disk");
         }
     }
 
@@ -96,6 +110,7 @@ final class LeadershipMonitor {
         for (FollowerProgress follower : replication.getFollowers()) {
             outbox.sendStepDown(follower.nodeId, RaftNode.NO_NODE);
         }
+        state.recordLeaderLoss(mustStepDown ? RESIGNATION_REASON : "heard no majority");
         state.setRole(RaftRole.FOLLOWER, RaftNode.NO_NODE);
     }
 }

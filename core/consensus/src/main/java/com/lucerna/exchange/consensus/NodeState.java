@@ -1,6 +1,8 @@
 package com.lucerna.exchange.consensus;
 
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The term, vote, role, commit index and time that election, replication and recovery share. A change that would break
@@ -35,6 +37,8 @@ final class NodeState {
     private boolean isRecovered;
 
     private boolean isLeaderConnected;
+    private String leaderChangeReason = "this operator started";
+    private @Nullable String transferReason;
     private long leaderContactNs;
     private int activeVoterMask;
 
@@ -147,9 +151,9 @@ final class NodeState {
 
     void enterTerm(long newTerm, int newVotedFor, RaftRole newRole) {
         saveTermAndVote(newTerm, newVotedFor);
+        recordElectionStart();
         role = newRole;
         leaderId = RaftNode.NO_NODE;
-        isLeaderConnected = false;
         listener.onRoleChange(role, term, leaderId);
     }
 
@@ -171,9 +175,9 @@ final class NodeState {
 
     void setRole(RaftRole newRole, int newLeaderId) {
         if (newRole != role || newLeaderId != leaderId) {
+            recordElectionStart();
             role = newRole;
             leaderId = newLeaderId;
-            isLeaderConnected = false;
             listener.onRoleChange(role, term, leaderId);
         }
     }
@@ -182,6 +186,9 @@ final class NodeState {
     void recordLeaderContact(int contactedLeaderId, int voterMask) {
         if (leaderId != RaftNode.NO_NODE && leaderId != contactedLeaderId) {
             throw createViolation("two leaders in one term: leaderId=" + leaderId + " peerId=" + contactedLeaderId);
+        }
+        if (leaderId == RaftNode.NO_NODE && activeVoterMask != 0) {
+            electionTimeout.recordLeaderChange(nowNs);
         }
         setRole(contactedLeaderId == config.nodeId() ? RaftRole.LEADER : RaftRole.FOLLOWER, contactedLeaderId);
         isLeaderConnected = true;
@@ -193,13 +200,42 @@ final class NodeState {
         }
     }
 
-    void recordLeaderLoss() {
+    /** {@code reason} continues the sentence "leader id=N". The first one after a contact is kept. */
+    void recordLeaderLoss(String reason) {
+        if (isLeaderConnected) {
+            leaderChangeReason = "leader id=" + leaderId + " " + reason;
+        }
         isLeaderConnected = false;
+        transferReason = null;
+    }
+
+    /** Names the reason for the next term, which this leader has asked its successor to begin. */
+    void setTransferReason(@Nullable String reason) {
+        transferReason = reason;
+    }
+
+    private void recordElectionStart() {
+        if (transferReason != null) {
+            recordLeaderLoss(transferReason);
+        } else if (hasLiveLeader()) {
+            recordLeaderLoss("was succeeded while in contact with this operator");
+        } else {
+            recordLeaderLoss("was silent for silenceMs=" + TimeUnit.NANOSECONDS.toMillis(getLeaderSilenceNs()));
+        }
+    }
+
+    String getLeaderChangeReason() {
+        return leaderChangeReason;
+    }
+
+    boolean isFollowing(int peerId) {
+        return isLeaderConnected && leaderId == peerId;
     }
 
     /** The limit is below the election timeout, so that the first pre-vote after a leader's failure is granted. */
     boolean hasLiveLeader() {
-        return isLeader() || (isLeaderConnected && nowNs - leaderContactNs < getElectionTimeoutNs() * 7 / 10);
+        return isLeader()
+                || (isLeaderConnected && nowNs - leaderContactNs < electionTimeout.getLeaderTimeoutNs(nowNs) * 7 / 10);
     }
 
     boolean hasLeaderWithMajorityExcluding(int nodeId) {

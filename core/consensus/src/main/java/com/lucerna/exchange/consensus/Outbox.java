@@ -3,6 +3,8 @@ package com.lucerna.exchange.consensus;
 import com.lucerna.exchange.consensus.codec.AppendReplyEncoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
 import com.lucerna.exchange.consensus.codec.Flag;
+import com.lucerna.exchange.consensus.codec.HeartbeatEncoder;
+import com.lucerna.exchange.consensus.codec.HeartbeatReplyEncoder;
 import com.lucerna.exchange.consensus.codec.MessageHeaderEncoder;
 import com.lucerna.exchange.consensus.codec.PreVoteReplyEncoder;
 import com.lucerna.exchange.consensus.codec.RecoveryReplyEncoder;
@@ -15,6 +17,7 @@ import com.lucerna.exchange.consensus.codec.VoteRequestEncoder;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -47,8 +50,8 @@ final class Outbox {
             return 0;
         }
         int messageCount = heldMessages.size();
-        heldMessages.forEach(
-                (slot, message) -> transport.send(slot.peerId(), new UnsafeBuffer(message), 0, message.length));
+        heldMessages.forEach((slot, message) ->
+                transmit(slot.peerId(), slot.templateId(), new UnsafeBuffer(message), message.length));
         heldMessages.clear();
         return messageCount;
     }
@@ -78,7 +81,7 @@ final class Outbox {
                 .lastTerm(last.term())
                 .lastIndex(last.index())
                 .isPreVote(toFlag(isPreVote));
-        transport.send(peerId, buffer, 0, request.limit());
+        transmit(peerId, request.sbeTemplateId(), buffer, request.limit());
     }
 
     void sendVoteReply(int peerId, boolean isGranted) {
@@ -106,6 +109,24 @@ final class Outbox {
                         .wrapAndApplyHeader(buffer, 0, header)
                         .term(state.getTerm())
                         .successorId((byte) successorId));
+    }
+
+    void sendHeartbeat(int peerId, int activeVoterMask) {
+        send(
+                peerId,
+                new HeartbeatEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .activeVoterMask((short) activeVoterMask));
+    }
+
+    void sendHeartbeatReply(int peerId) {
+        send(
+                peerId,
+                new HeartbeatReplyEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .term(state.getTerm())
+                        .incarnation(state.incarnation));
     }
 
     void sendRejoinGrant(int peerId, long incarnation) {
@@ -144,9 +165,22 @@ final class Outbox {
         int length = MessageHeaderEncoder.ENCODED_LENGTH + message.encodedLength();
         if (state.log.isTermAndVoteDurable()) {
             poll();
-            transport.send(peerId, buffer, 0, length);
+            transmit(peerId, message.sbeTemplateId(), buffer, length);
         } else {
             heldMessages.put(new Slot(peerId, message.sbeTemplateId()), Arrays.copyOf(bytes, length));
+        }
+    }
+
+    /** The messages of an election take both links, and the first copy to arrive counts. */
+    private void transmit(int peerId, int templateId, DirectBuffer message, int length) {
+        switch (templateId) {
+            case HeartbeatEncoder.TEMPLATE_ID, HeartbeatReplyEncoder.TEMPLATE_ID ->
+                transport.sendControl(peerId, message, 0, length);
+            case VoteRequestEncoder.TEMPLATE_ID, VoteReplyEncoder.TEMPLATE_ID, PreVoteReplyEncoder.TEMPLATE_ID -> {
+                transport.sendControl(peerId, message, 0, length);
+                transport.send(peerId, message, 0, length);
+            }
+            default -> transport.send(peerId, message, 0, length);
         }
     }
 }

@@ -3,6 +3,8 @@ package com.lucerna.exchange.consensus;
 import com.lucerna.exchange.consensus.codec.AppendReplyDecoder;
 import com.lucerna.exchange.consensus.codec.AppendRequestDecoder;
 import com.lucerna.exchange.consensus.codec.AppendStatus;
+import com.lucerna.exchange.consensus.codec.HeartbeatDecoder;
+import com.lucerna.exchange.consensus.codec.HeartbeatReplyDecoder;
 import com.lucerna.exchange.consensus.codec.MessageHeaderDecoder;
 import com.lucerna.exchange.consensus.codec.PreVoteReplyDecoder;
 import com.lucerna.exchange.consensus.codec.RecoveryReplyDecoder;
@@ -81,6 +83,13 @@ public final class RaftCore implements RaftNode {
                 state.observeTerm(reply.term());
                 election.onPreVoteReply(peerId, reply.grantedTerm());
             }
+            case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(peerId, wrap(new HeartbeatDecoder(), length));
+            case HeartbeatReplyDecoder.TEMPLATE_ID -> {
+                var reply = wrap(new HeartbeatReplyDecoder(), length);
+                if (isCurrentTerm(reply.term()) && state.isLeader()) {
+                    leader.onHeartbeatReply(peerId, reply.incarnation());
+                }
+            }
             case StepDownDecoder.TEMPLATE_ID -> onStepDown(wrap(new StepDownDecoder(), length));
             case RejoinGrantDecoder.TEMPLATE_ID -> onRejoinGrant(peerId, wrap(new RejoinGrantDecoder(), length));
             case RecoveryRequestDecoder.TEMPLATE_ID -> {
@@ -125,6 +134,14 @@ public final class RaftCore implements RaftNode {
         follower.onAppendRequest(request, request.buffer(), request.limit(), endOffset);
     }
 
+    private void onHeartbeat(int peerId, HeartbeatDecoder heartbeat) {
+        if (heartbeat.term() == state.getTerm() && state.isFollowing(peerId)) {
+            state.recordLeaderContact(peerId, heartbeat.activeVoterMask());
+            election.onLeaderContact();
+            outbox.sendHeartbeatReply(peerId);
+        }
+    }
+
     private void onVoteRequest(int peerId, VoteRequestDecoder request) {
         var candidateLast = new LogPosition(request.lastTerm(), request.lastIndex());
         if (MessageFields.decodeFlag(request.isPreVoteRaw())) {
@@ -140,9 +157,10 @@ public final class RaftCore implements RaftNode {
             return;
         }
         if (message.successorId() == state.config.nodeId()) {
+            state.recordLeaderLoss("handed over to this operator");
             election.startElection();
         } else {
-            election.onLeaderLoss();
+            election.onLeaderLoss("stepped down");
         }
     }
 
@@ -179,7 +197,7 @@ public final class RaftCore implements RaftNode {
         if (state.isLeader()) {
             leader.restartStream(peerId);
         } else if (peerId == state.getLeaderId()) {
-            election.onLeaderLoss();
+            election.onLeaderLoss("was disconnected");
         }
     }
 
@@ -238,6 +256,11 @@ public final class RaftCore implements RaftNode {
     @Override
     public int getLeaderId() {
         return state.getLeaderId();
+    }
+
+    @Override
+    public String getLeaderChangeReason() {
+        return state.getLeaderChangeReason();
     }
 
     @Override
@@ -301,9 +324,9 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
-    public void transferLeadership(int peerId) {
+    public void transferLeadership(int peerId, String reason) {
         if (state.isLeader()) {
-            monitor.startTransfer(peerId);
+            monitor.startTransfer(peerId, reason);
         }
     }
 

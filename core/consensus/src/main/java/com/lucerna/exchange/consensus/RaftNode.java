@@ -64,6 +64,9 @@ public interface RaftNode {
     /** Returns the leader of the current term, or {@link #NO_NODE}. */
     int getLeaderId();
 
+    /** Returns why the last leadership ended, as far as this node knows. */
+    String getLeaderChangeReason();
+
     /** Returns whether this node leads, or has heard the leader within the election timeout. */
     boolean hasLiveLeader();
 
@@ -120,9 +123,11 @@ public interface RaftNode {
 
     /**
      * On the leader, stops proposals and hands over to {@code peerId} or, for {@link #NO_NODE}, to the most up-to-date
-     * voter. If that takes over an election timeout, proposals resume.
+     * voter. Proposals resume if the successor makes no progress for an election timeout.
+     *
+     * @param reason continues the sentence "leader id=N", for {@link #getLeaderChangeReason()}
      */
-    void transferLeadership(int peerId);
+    void transferLeadership(int peerId, String reason);
 
     /** While false, the node gives up leadership and starts no election. It still replicates and votes. */
     void setElectable(boolean isElectable);

@@ -33,6 +33,8 @@ class ElectionTest {
 
             assertThat(gapMs).as("seed=%d", seed).isLessThanOrEqualTo(maxGapMs);
             assertThat(cluster.releasedEntries.getLast().term()).isEqualTo(term + 1);
+            assertThat(cluster.getRaft(cluster.findLeader()).getLeaderChangeReason())
+                    .startsWith("leader id=" + leaderId + (isLinkClosed ? " was disconnected" : " was silent"));
         }
     }
 
@@ -100,12 +102,13 @@ class ElectionTest {
         long index = cluster.propose(leaderId);
         var entry = cluster.nodes[leaderId].log.getEntry(index);
 
-        cluster.getRaft(leaderId).transferLeadership(successorId);
+        cluster.getRaft(leaderId).transferLeadership(successorId, "was slow");
 
         assertThat(cluster.propose(leaderId)).isEqualTo(RaftNode.NOT_APPENDED);
         assertThat(cluster.waitUntil(() -> cluster.findLeader() == successorId)).isLessThan(15);
         cluster.commitEntries(1);
         assertThat(cluster.releasedEntries).contains(entry);
+        assertThat(cluster.getRaft(leaderId).getLeaderChangeReason()).isEqualTo("leader id=" + leaderId + " was slow");
     }
 
     @Test
@@ -114,7 +117,7 @@ class ElectionTest {
         int leaderId = cluster.findLeader();
         cluster.crash(cluster.getPeer(leaderId, 1));
 
-        cluster.getRaft(leaderId).transferLeadership(cluster.getPeer(leaderId, 1));
+        cluster.getRaft(leaderId).transferLeadership(cluster.getPeer(leaderId, 1), "was slow");
         cluster.commitEntries(1);
 
         assertThat(cluster.findLeader()).isEqualTo(leaderId);
@@ -147,5 +150,89 @@ class ElectionTest {
 
         assertThat(cluster.findLeader()).isNotIn(leaderId, RaftNode.NO_NODE);
         cluster.commitEntries(1);
+    }
+
+    @ParameterizedTest(name = "isLinkClosed={0}")
+    @ValueSource(booleans = {true, false})
+    void electsOneLeaderAmongFiveWithUnequalLogsAndDelays(boolean isLinkClosed) {
+        int extraLeaderCount = 0;
+        int extraTermCount = 0;
+        long maxGapMs = 0;
+        for (int seed = 0; seed < 500; seed++) {
+            var cluster = TestCluster.createRunning(5, seed);
+            int leaderId = cluster.findLeader();
+            long term = cluster.getRaft(leaderId).getTerm();
+            int leaderCount = cluster.leaderByTerm.size();
+            for (int count = 0; count < 4; count++) {
+                cluster.isBlocked[leaderId][cluster.random.nextInt(5)] = true;
+                cluster.propose(leaderId);
+                cluster.run(2);
+            }
+            cluster.crash(leaderId);
+            cluster.maxDelayMs = 8;
+            cluster.run(2);
+            if (isLinkClosed) {
+                cluster.closeLinks(leaderId);
+            }
+
+            maxGapMs = Math.max(
+                    maxGapMs,
+                    cluster.waitUntil(() -> cluster.releasedEntries.getLast().term() > term));
+            cluster.run(300);
+            extraLeaderCount += cluster.leaderByTerm.size() - leaderCount - 1;
+            extraTermCount += cluster.getRaft(cluster.findLeader()).getTerm() > term + 1 ? 1 : 0;
+        }
+        assertThat(extraLeaderCount).isZero();
+        assertThat(extraTermCount).as("split votes").isZero();
+        assertThat(maxGapMs).isLessThan(300);
+    }
+
+    @ParameterizedTest(name = "nodeCount={0} wasHeartbeatLate={1}")
+    @CsvSource({"3, false, 40, 75", "5, false, 40, 75", "3, true, 90, 125"})
+    void halvesLeaderTimeoutWhileHeartbeatsArePunctual(
+            int nodeCount, boolean wasHeartbeatLate, long minGapMs, long maxGapMs) {
+        for (int seed = 0; seed < 20; seed++) {
+            var cluster = TestCluster.createRunning(nodeCount, seed);
+            int leaderId = cluster.findLeader();
+            long term = cluster.getRaft(leaderId).getTerm();
+            cluster.run(5100 + seed);
+            cluster.nodes[leaderId].isPaused = wasHeartbeatLate;
+            cluster.run(30);
+            cluster.nodes[leaderId].isPaused = false;
+            cluster.run(100);
+
+            cluster.crash(leaderId);
+
+            assertThat(cluster.waitUntil(() -> cluster.releasedEntries.getLast().term() > term))
+                    .isBetween(minGapMs, maxGapMs);
+        }
+    }
+
+    @Test
+    void stalledDataLinksCauseNoElection() {
+        var cluster = TestCluster.createRunning(5, 1);
+        int leaderCount = cluster.leaderByTerm.size();
+
+        cluster.dataDelayMs = 900;
+        cluster.commitEntries(1);
+
+        assertThat(cluster.leaderByTerm).hasSize(leaderCount);
+    }
+
+    @Test
+    void newLeaderThatStallsOnceIsKept() {
+        for (int seed = 0; seed < 20; seed++) {
+            var cluster = TestCluster.createRunning(5, seed);
+            cluster.crash(cluster.findLeader());
+            cluster.commitEntries(1);
+            int leaderId = cluster.findLeader();
+
+            cluster.nodes[leaderId].isPaused = true;
+            cluster.run(170);
+            cluster.nodes[leaderId].isPaused = false;
+            cluster.run(300);
+
+            assertThat(cluster.findLeader()).isEqualTo(leaderId);
+        }
     }
 }

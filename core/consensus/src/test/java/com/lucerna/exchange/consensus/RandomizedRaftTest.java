@@ -82,7 +82,8 @@ class RandomizedRaftTest {
             }
             case 10 -> {
                 if (cluster.isRunning(nodeId)) {
-                    node.raft.transferLeadership(random.nextInt(RaftNode.NO_NODE, cluster.nodes.length));
+                    node.raft.transferLeadership(
+                            random.nextInt(RaftNode.NO_NODE, cluster.nodes.length), "was chosen at random");
                 }
             }
             case 11 -> pruneReleasedEntries(cluster, node);

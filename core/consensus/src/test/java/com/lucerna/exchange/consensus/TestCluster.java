@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -43,6 +44,7 @@ final class TestCluster {
     long nowMs;
     int minDelayMs = 1;
     int maxDelayMs = 1;
+    int dataDelayMs;
     double lossProbability;
     double duplicateProbability;
     boolean isWitnessReachable = true;
@@ -79,15 +81,27 @@ final class TestCluster {
     void start(int nodeId) {
         Node node = nodes[nodeId];
         node.checkedIndex = 0;
-        RaftTransport transport = (peerId, buffer, offset, length) -> {
-            byte[] bytes = new byte[length];
-            buffer.getBytes(offset, bytes);
-            do {
-                if (random.nextDouble() >= lossProbability && !isBlocked[nodeId][peerId]) {
-                    long deliveryMs = nowMs + random.nextInt(minDelayMs, maxDelayMs + 1);
-                    messages.add(new Message(deliveryMs, messageCount++, nodeId, peerId, new UnsafeBuffer(bytes)));
-                }
-            } while (random.nextDouble() < duplicateProbability);
+        var transport = new RaftTransport() {
+            @Override
+            public void send(int peerId, DirectBuffer buffer, int offset, int length) {
+                transmit(peerId, buffer, offset, length, dataDelayMs);
+            }
+
+            @Override
+            public void sendControl(int peerId, DirectBuffer buffer, int offset, int length) {
+                transmit(peerId, buffer, offset, length, 0);
+            }
+
+            private void transmit(int peerId, DirectBuffer buffer, int offset, int length, int queueDelayMs) {
+                byte[] bytes = new byte[length];
+                buffer.getBytes(offset, bytes);
+                do {
+                    if (random.nextDouble() >= lossProbability && !isBlocked[nodeId][peerId]) {
+                        long deliveryMs = nowMs + queueDelayMs + random.nextInt(minDelayMs, maxDelayMs + 1);
+                        messages.add(new Message(deliveryMs, messageCount++, nodeId, peerId, new UnsafeBuffer(bytes)));
+                    }
+                } while (random.nextDouble() < duplicateProbability);
+            }
         };
         var listener = new RaftListener() {
             @Override

@@ -33,12 +33,20 @@ public final class Frame {
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
         int blockLength = Messages.getBlockLength(buffer, offset);
         if (getSchemaId() != decoder.sbeSchemaId()
-                || blockLength < decoder.sbeBlockLength()
+                || (blockLength < decoder.sbeBlockLength() && !isEarlierVersion(decoder, blockLength))
                 || Messages.HEADER_BYTES + blockLength > length) {
             throw new MalformedFrameException("templateId=" + getTemplateId() + " has an invalid schemaId="
                     + getSchemaId() + " or blockLength=" + blockLength + " in frame length=" + length);
         }
         return Messages.wrapDecoder(decoder, buffer, offset);
+    }
+
+    private boolean isEarlierVersion(MessageDecoderFlyweight decoder, int blockLength) {
+        MessageLayout layout = MessageLayout.findLayout(decoder.sbeTemplateId());
+        int version = Messages.getVersion(buffer, offset);
+        return layout != null
+                && MessageVersions.isSupported(version)
+                && blockLength == layout.block().getLength(version);
     }
 
     /** Returns the offset of the message's first variable-length field, whose length takes {@code lengthBytes}. */

@@ -8,6 +8,7 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,7 @@ public final class EpollNetwork implements Network {
 
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
     private static final PortRedirects PORT_REDIRECTS = PortRedirects.loadForThisProcess();
+    private static final HostResolver RESOLVER = new HostResolver(InetAddress::getByName);
     private static final int TASKS_PER_POLL = 16;
 
     private record Timer(long deadlineNs, Runnable action) {}
@@ -87,7 +90,11 @@ public final class EpollNetwork implements Network {
     public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
         checkOpen();
         var link = new TlsLink(this, kind, listener, /* isServer= */ false);
-        link.connect(PORT_REDIRECTS.redirect(address));
+        CompletableFuture<InetAddress> host = address.isUnresolved()
+                ? RESOLVER.resolveHost(address.getHostString())
+                : CompletableFuture.completedFuture(address.getAddress());
+        link.connect(host.thenApply(
+                resolved -> PORT_REDIRECTS.redirect(new InetSocketAddress(resolved, address.getPort()))));
         return link;
     }
 

@@ -12,7 +12,7 @@ public interface Network extends AutoCloseable {
 
     /**
      * Starts a connection. The listener gets {@code onOpen} once it is authenticated, and exactly one {@code onClose}
-     * whether or not it opened.
+     * whether or not it opened. An unresolved {@code address} is resolved without blocking this thread.
      */
     Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener);
 

@@ -6,6 +6,7 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.DirectBuffer;
@@ -82,12 +83,23 @@ final class TlsLink extends Selectable implements Link {
         }
     }
 
-    void connect(InetSocketAddress address) {
+    void connect(CompletableFuture<InetSocketAddress> resolution) {
         isAnnounced = true;
+        if (state != State.CONNECTING) {
+            return;
+        }
+        if (!resolution.isDone()) {
+            var _ = resolution.whenComplete((_, _) -> network.submit(() -> connect(resolution)));
+        } else if (resolution.isCompletedExceptionally()) {
+            beginClose(
+                    "cannot resolve the host name: " + resolution.exceptionNow().getMessage());
+        } else {
+            connectSocket(resolution.resultNow());
+        }
+    }
+
+    private void connectSocket(InetSocketAddress address) {
         try {
-            if (address.isUnresolved()) {
-                throw new IOException("the host name is unknown");
-            }
             initializeSocket(SocketOptions.createSocket(), address);
             getSocket().connect(address);
             setInterest(WRITABLE);

@@ -77,6 +77,11 @@ final class AdmissionControl {
         return cluster.getLeaderSilenceNs() >= holdTimeoutNs;
     }
 
+    /** Returns the refusal for what has waited too long for a leader that takes inputs. */
+    RefusalReason getNoLeaderReason() {
+        return cluster.isLeaderCatchingUp() ? RefusalReason.OVERLOADED : RefusalReason.NO_MAJORITY;
+    }
+
     /** Returns whether something that arrived at {@code receiveTimeNs} may no longer wait for a leader. */
     boolean isHoldExpired(long receiveTimeNs, long nowNs) {
         return isMajorityLost() || (nowNs - receiveTimeNs >= holdTimeoutNs && cluster.findLeader() == null);
@@ -86,7 +91,7 @@ final class AdmissionControl {
     @Nullable
     RefusalReason findRefusalReason(CommandClass commandClass, long nowNs) {
         if (isMajorityLost()) {
-            return RefusalReason.NO_MAJORITY;
+            return getNoLeaderReason();
         }
         boolean isNormal = commandClass == CommandClass.NORMAL;
         if (!queue.hasRoom() || (isNormal && queue.isHalfFull())) {

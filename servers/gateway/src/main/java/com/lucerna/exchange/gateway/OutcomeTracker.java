@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
-import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -118,6 +118,8 @@ final class OutcomeTracker {
         ClientConnection client = requireNonNull(parts.clients().findSession(input.sessionId()));
         long firstSequence = Math.max(input.firstSequence(), client.nextResultSequence);
         int count = (int) (input.firstSequence() + queue.getCommandCount(entry) - firstSequence);
+        boolean isCutOff =
+                parts.cluster().findLeader() == null && !parts.cluster().isLeaderCatchingUp();
         parts.metrics().unknownOutcomes.add(count);
         parts.output()
                 .send(
@@ -125,7 +127,8 @@ final class OutcomeTracker {
                         parts.output()
                                 .begin(unknownEncoder)
                                 .firstSequence(firstSequence)
-                                .count(count));
+                                .count(count)
+                                .isCutOff(isCutOff ? Flag.YES : Flag.NO));
     }
 
     /**
@@ -154,7 +157,7 @@ final class OutcomeTracker {
                             client,
                             decodeEntry(entry).firstSequence(),
                             queue.getCommandCount(entry),
-                            RefusalReason.NO_MAJORITY,
+                            parts.admission().getNoLeaderReason(),
                             AdmissionControl.DEFAULT_RETRY_AFTER_MS);
         }
         if (client.headEntry == firstEntry) {

@@ -100,7 +100,7 @@ final class ReadService {
         } else if (isPrivate(Messages.getTemplateId(buffer, offset)) && !ScopesDecoder.read(client.scopes)) {
             sendError(client, read.readId(), ResultCode.NOT_PERMITTED);
         } else if (parts.admission().isMajorityLost()) {
-            sendRefusal(client, read.readId(), RefusalReason.NO_MAJORITY);
+            sendRefusal(client, read.readId(), parts.admission().getNoLeaderReason());
         } else if (client.pendingReadCount >= MAX_READS_PER_CONNECTION
                 || readsByQueryId.size() >= MAX_READS_PER_SHARD) {
             sendRefusal(client, read.readId(), RefusalReason.OVERLOADED);
@@ -208,7 +208,9 @@ final class ReadService {
             }
             removeRead(oldest);
             sendRefusal(
-                    oldest.client, oldest.readId, isHoldExpired ? RefusalReason.NO_MAJORITY : RefusalReason.OVERLOADED);
+                    oldest.client,
+                    oldest.readId,
+                    isHoldExpired ? parts.admission().getNoLeaderReason() : RefusalReason.OVERLOADED);
         }
         if (parts.cluster().findLeader() == null) {
             return;

@@ -18,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.OutputsEncoder;
+import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
@@ -129,6 +130,7 @@ final class TestOperator {
                 case LinkQueryDecoder.TEMPLATE_ID ->
                     queryIds.add(wrapDecoder(new LinkQueryDecoder(), frame, 0).readId());
                 case WitnessReplyDecoder.TEMPLATE_ID -> received.add(TestMessages.describe(frame, 0));
+                case ProbeReplyDecoder.TEMPLATE_ID -> {}
                 default -> assertThat(Messages.getTemplateId(frame, 0)).isEqualTo(ShardHelloDecoder.TEMPLATE_ID);
             }
         }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.leadership.FitnessMonitor;
 import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -9,7 +10,7 @@ import org.agrona.concurrent.Agent;
 
 /** The duty cycle of the thread that owns Raft, the log, and the peer and order ports. It orders its parts' work. */
 final class ConsensusAgent implements Agent {
-    private static final long LINK_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LINK_CHECK_INTERVAL_NS = FitnessMonitor.SAMPLE_INTERVAL_NS;
     private static final long HOUSEKEEPING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ConsensusParts parts;
@@ -97,12 +98,13 @@ final class ConsensusAgent implements Agent {
         nextLinkCheckNs = nowNs + LINK_CHECK_INTERVAL_NS;
         parts.peers.maintainLinks(nowNs);
         parts.electability.checkGateways(nowNs);
+        parts.fitness.sampleFitness(!parts.logSpace.isClosedToNewOrders(), nowNs);
+        parts.peerProtocol.sendStatusIfDue(nowNs);
         if (parts.importer != null) {
             parts.importer.maintainLinks(nowNs);
         }
         if (nowNs - nextHousekeepingNs >= 0) {
             nextHousekeepingNs = nowNs + HOUSEKEEPING_INTERVAL_NS;
-            parts.peerProtocol.sendStatusToPeers();
             parts.catchUp.expireTarget(nowNs);
             if (parts.sequencer.isAccepting() && parts.catchUp.isEpochSplitDue()) {
                 parts.coordinator.requestEpochEnd();

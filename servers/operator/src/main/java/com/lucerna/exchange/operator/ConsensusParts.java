@@ -10,6 +10,8 @@ import com.lucerna.exchange.operator.execution.PrefetchHints;
 import com.lucerna.exchange.operator.handoff.CandidateLinks;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
+import com.lucerna.exchange.operator.leadership.FitnessMonitor;
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.replica.CatchUpPlanner;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
@@ -63,6 +65,8 @@ final class ConsensusParts {
     final PeerProtocol peerProtocol;
     final RaftEvents raftEvents;
     final Electability electability;
+    final GatewayReach gateways;
+    final FitnessMonitor fitness;
     final LogPruner pruner;
     final StatusPublisher status;
 
@@ -85,7 +89,8 @@ final class ConsensusParts {
         logSpace = new LogSpace(environment.logFreeBytes(), environment.logBudgetBytes());
         logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), environment.epochClock(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, environment.getWaker(AgentRole.ENGINE));
-        candidates = new CandidateLinks(spec, log, replica, clock);
+        gateways = new GatewayReach(spec.listShardIds().size(), spec.getElectionTimeoutNs(), clock);
+        candidates = new CandidateLinks(spec, log, replica, gateways, clock);
         peerProtocol = new PeerProtocol(spec, this);
         raftEvents = new RaftEvents(spec, this);
         peers = new PeerLinks(spec, network, clock, peerProtocol, candidates);
@@ -111,11 +116,14 @@ final class ConsensusParts {
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
         importer = spec.sourceCluster() == null
                 ? null
-                : new LogImporter(spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots);
+                : new LogImporter(
+                        spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots, gateways);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
         witnesses = new CommitWitnesses(raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
-        orderPort = new OrderPort(spec, raft, sequencer, witnesses, coordinator::requestAbort, clock.nanoTime());
+        fitness = new FitnessMonitor(spec, raft, gateways, clock.nanoTime());
+        orderPort =
+                new OrderPort(spec, raft, sequencer, witnesses, gateways, coordinator::requestAbort, clock.nanoTime());
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, environment.getWaker(AgentRole.FEED));
         electability = new Electability(spec, raft, replica, orderPort, clock.nanoTime());

@@ -29,6 +29,7 @@ public record OperatorReport(
         Admission admission,
         int connectedShardCount,
         long clockOffsetMs,
+        Service service,
         Log log,
         Execution execution,
         SnapshotStatus snapshots,
@@ -43,6 +44,16 @@ public record OperatorReport(
                 .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                 .build();
     }
+
+    /**
+     * How well this operator can serve clients. A report of the first release has none.
+     *
+     * @param isConnected false if it has lost the majority, or reaches no gateway although another operator does
+     * @param reachedShardCount the gateway shards that answer its probes
+     * @param delayUs what its links and its wait for a CPU add to a request, if it leads
+     * @param leaderChangeReason why the previous leadership ended, as far as this operator knows
+     */
+    public record Service(boolean isConnected, int reachedShardCount, long delayUs, String leaderChangeReason) {}
 
     /**
      * Raft's state, in log indexes.
@@ -94,6 +105,7 @@ public record OperatorReport(
      * @param abortReason on the leader that logged it, the reason for the last ABORT
      * @param importLagMs in a new cluster, how far it is behind the old one; otherwise -1
      * @param hasReproducedDigest in a new cluster, whether this operator has computed a digest that the old one signed
+     * @param missingShardCount in a new cluster, the further gateway shards that this operator must reach to take over
      * @param canShutDown in a retired cluster, whether its successor and the registry have all that they need
      */
     public record Handoff(
@@ -106,6 +118,7 @@ public record OperatorReport(
             String abortReason,
             long importLagMs,
             boolean hasReproducedDigest,
+            int missingShardCount,
             boolean canShutDown) {}
 
     public static OperatorReport fromJson(String json) {
@@ -119,5 +132,10 @@ public record OperatorReport(
     /** Returns whether this operator votes and has a state. */
     public boolean hasRecovered() {
         return log.recovery() == RecoveryState.RECOVERED && execution.isLoaded();
+    }
+
+    /** Returns whether {@code /health} answers 200. */
+    public boolean canServe() {
+        return hasRecovered() && service.isConnected();
     }
 }

@@ -82,6 +82,11 @@ final class OperatorReporter {
                 consensus.status.getOrderStatus().admission(),
                 consensus.orderPort.getConnectedShardCount(),
                 consensus.logClock.getClockOffsetMs(),
+                new OperatorReport.Service(
+                        consensus.fitness.isConnected(),
+                        consensus.gateways.getReachedCount(),
+                        TimeUnit.NANOSECONDS.toMicros(consensus.fitness.getServiceDelayNs()),
+                        raft.getLeaderChangeReason()),
                 describeLog(),
                 describeExecution(),
                 consensus.snapshots.getStatus(),
@@ -137,6 +142,7 @@ final class OperatorReporter {
                 consensus.coordinator.getLastAbortReason(),
                 isImporting && consensus.importer != null ? consensus.importer.getLagMs() : -1,
                 consensus.importer != null && consensus.importer.hasReproducedDigest(),
+                isImporting && consensus.importer != null ? consensus.importer.getMissingShardCount() : 0,
                 consensus.coordinator.isSuccessorConfirmed(spec.getGeneration())
                         || (state.getGeneration() > spec.getGeneration()
                                 && isSuccessorActive
@@ -163,6 +169,9 @@ final class OperatorReporter {
         }
         if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
             alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
+        }
+        if (!replica.isRetired()) {
+            consensus.fitness.addAlarms(alarms);
         }
         if (raft.getRole() == RaftRole.LEADER && !replica.isRetired()) {
             addLeaderAlarms(alarms);
@@ -198,6 +207,14 @@ final class OperatorReporter {
                                 "0 all, 1 risk-reducing only, 2 none",
                                 r -> r.admission().value()),
                         new Gauge("clock_offset_ms", "Wall clock less the cluster's", OperatorReport::clockOffsetMs),
+                        new Gauge(
+                                "reached_shards",
+                                "Gateway shards that answer probes",
+                                r -> r.service().reachedShardCount()),
+                        new Gauge(
+                                "service_delay_us",
+                                "What links and CPU waits add to a request if this operator leads",
+                                r -> r.service().delayUs()),
                         new Gauge("term", "Raft term", OperatorReport::term),
                         new Gauge(
                                 "elections",

@@ -2,8 +2,10 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.leadership.Fitness;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
+import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
@@ -12,6 +14,8 @@ import com.lucerna.exchange.protocol.sbe.HashTieDecoder;
 import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
+import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.ProbeReplyEncoder;
 import com.lucerna.exchange.transport.Link;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,30 +29,46 @@ final class PeerProtocol implements OperatorLink.Handler {
     private final OutputHashDecoder hashDecoder = new OutputHashDecoder();
     private final PeerStatusDecoder statusDecoder = new PeerStatusDecoder();
     private final PeerStatusEncoder peerStatusEncoder = new PeerStatusEncoder();
+    private final ProbeReplyEncoder probeEncoder = new ProbeReplyEncoder();
+    private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
+    private long lastStatusNs;
 
     PeerProtocol(OperatorSpec spec, ConsensusParts parts) {
         this.spec = spec;
         this.parts = parts;
     }
 
-    void sendStatusToPeers() {
+    void sendStatusIfDue(long nowNs) {
+        if (lastStatusNs != 0 && nowNs - lastStatusNs < ServingStatus.INTERVAL_NS) {
+            return;
+        }
+        lastStatusNs = nowNs;
         for (int peerId = 0; peerId < spec.getOperatorCount(); peerId++) {
             sendPeerStatus(peerId);
         }
     }
 
     private void sendPeerStatus(int peerId) {
+        Fitness fitness = parts.fitness.describeFitness(parts.electability.isElectable()
+                && parts.raft.isRecovered()
+                && parts.raft.hasLiveLeader()
+                && !parts.logSpace.isClosedToPins());
         parts.peers
                 .beginMessage(peerStatusEncoder)
                 .timeMs(parts.logClock.getWallTimeMs())
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
-                .canLead(FrameWriter.toFlag(parts.electability.isElectable() && !parts.logSpace.isClosedToPins()));
+                .canLead(FrameWriter.toFlag(fitness.canLead()))
+                .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
+                .reachedShardCount(fitness.reachedShardCount())
+                .serviceDelayNs(fitness.serviceDelayNs())
+                .failedDelayNs(fitness.failedDelayNs());
         parts.peers.sendMessage(peerId, peerStatusEncoder);
     }
 
     @Override
     public void onOpened(int peerId, Link link) {
+        parts.fitness.resetPeer(peerId);
         sendPeerStatus(peerId);
         parts.verifier.resetPeer(peerId);
         parts.catchUp.resetPeer(peerId);
@@ -64,6 +84,10 @@ final class PeerProtocol implements OperatorLink.Handler {
         switch (frame.getTemplateId()) {
             case OutputHashDecoder.TEMPLATE_ID -> parts.verifier.onOutputHash(peerId, frame.decode(hashDecoder));
             case PeerStatusDecoder.TEMPLATE_ID -> applyPeerStatus(peerId, frame.decode(statusDecoder));
+            case ProbeReplyDecoder.TEMPLATE_ID ->
+                parts.fitness
+                        .getProbe(peerId)
+                        .recordReply(frame.decode(probeDecoder).probeId(), parts.clock.nanoTime());
             case HashTieDecoder.TEMPLATE_ID -> parts.verifier.onHashTie(peerId, frame.decode(new HashTieDecoder()));
             default -> throw frame.createUnexpectedError();
         }
@@ -80,12 +104,18 @@ final class PeerProtocol implements OperatorLink.Handler {
             LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
             parts.coordinator.requestEpochEnd();
         }
-        // A leader whose own disk is full would refuse orders that the others can still log.
-        if (status.canLead() == Flag.YES
-                && parts.logSpace.isClosedToNewOrders()
-                && parts.raft.canPropose()
-                && parts.raft.isVoter(peerId)) {
-            parts.raft.transferLeadership(peerId);
+        parts.fitness.recordPeerFitness(
+                peerId,
+                new Fitness(
+                        status.canLead() == Flag.YES,
+                        status.reachedShardCount(),
+                        status.serviceDelayNs(),
+                        status.failedDelayNs()),
+                parts.clock.nanoTime());
+        if (status.probeId() != 0) {
+            parts.peers.sendMessage(
+                    peerId, parts.peers.beginMessage(probeEncoder).probeId(status.probeId()));
+            parts.peers.dialControlLink(peerId, parts.clock.nanoTime());
         }
     }
 
@@ -99,6 +129,7 @@ final class PeerProtocol implements OperatorLink.Handler {
 
     @Override
     public void onClosed(int peerId) {
+        parts.fitness.resetPeer(peerId);
         parts.raft.onLinkClosed(peerId);
     }
 }

@@ -13,6 +13,7 @@ final class RaftEvents implements RaftListener {
 
     private final OperatorSpec spec;
     private final ConsensusParts parts;
+    private long leaderTerm;
     private long electionCount;
     private boolean isRecoveryUnconfirmed;
 
@@ -31,9 +32,15 @@ final class RaftEvents implements RaftListener {
 
     @Override
     public void onRoleChange(RaftRole role, long term, int leaderId) {
-        if (leaderId != RaftNode.NO_NODE) {
+        if (leaderId != RaftNode.NO_NODE && term != leaderTerm) {
+            leaderTerm = term;
             electionCount++;
-            LOG.info("Operator id={} leads generation={} in term={}", leaderId, spec.getGeneration(), term);
+            LOG.info(
+                    "Operator id={} leads generation={} in term={}, after {}",
+                    leaderId,
+                    spec.getGeneration(),
+                    term,
+                    parts.raft.getLeaderChangeReason());
         }
     }
 

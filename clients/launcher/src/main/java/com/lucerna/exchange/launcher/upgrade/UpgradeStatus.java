@@ -41,6 +41,8 @@ public record UpgradeStatus(
         AWAITING_DIGEST,
         /** It computes other results than the old cluster. */
         DIVERGED,
+        /** It reaches fewer gateways than the old cluster does, so it could not serve their clients. */
+        AWAITING_GATEWAYS,
         READY,
         ANNOUNCED,
         /** The last announcement was aborted. The new cluster is ready for another. */
@@ -120,6 +122,9 @@ public record UpgradeStatus(
         if (!progress.hasReproducedDigest()) {
             return Stage.AWAITING_DIGEST;
         }
+        if (progress.missingShardCount() > 0) {
+            return Stage.AWAITING_GATEWAYS;
+        }
         return phase == HandoffPhase.ABORTED ? Stage.ABORTED : Stage.READY;
     }
 
@@ -161,6 +166,7 @@ public record UpgradeStatus(
                                 livePerSecond,
                                 catchUpEstimateS < 0 ? "unknown" : catchUpEstimateS);
             case AWAITING_DIGEST -> " (ready soon after the present epoch ends)";
+            case AWAITING_GATEWAYS -> " (gateways cannot reach the order ports of the new cluster)";
             case ANNOUNCED, HANDED_OFF, COMPLETE -> " handoffEpoch=" + handoffEpoch;
             case LOADING, DIVERGED, READY, ABORTED -> "";
         };

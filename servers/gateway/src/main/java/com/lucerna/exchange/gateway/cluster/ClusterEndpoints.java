@@ -9,6 +9,6 @@ public record ClusterEndpoints(int generation, List<OperatorEndpoints> operators
         operators = List.copyOf(operators);
     }
 
-    /** The resolved addresses of one operator. */
+    /** The addresses of one operator. Each connection attempt resolves them. */
     public record OperatorEndpoints(InetSocketAddress orderAddress, InetSocketAddress feedAddress) {}
 }

@@ -96,6 +96,18 @@ public final class ClusterLinks {
         return context.clock().nanoTime() - lastLeaderContactNs;
     }
 
+    /** Returns whether a majority has elected an operator that still executes its backlog before it takes inputs. */
+    public boolean isLeaderCatchingUp() {
+        long nowNs = context.clock().nanoTime();
+        for (int index = 0; index < operators.size(); index++) {
+            OperatorLink link = operators.get(index).orderLink();
+            if (link.isElected() && link.isResponsive(nowNs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Stops a time in which this shard did not run from counting as the leader's silence. */
     public void excludeOwnStall(long stallNs) {
         lastLeaderContactNs += stallNs;

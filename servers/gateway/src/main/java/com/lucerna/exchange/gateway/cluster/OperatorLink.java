@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
+import com.lucerna.exchange.protocol.sbe.ProbeReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardHelloEncoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
@@ -69,6 +70,7 @@ public final class OperatorLink {
     private final MessageWriter writer = new MessageWriter();
     private final OperatorStatusDecoder statusDecoder = new OperatorStatusDecoder();
     private final LinkQueryEncoder queryEncoder = new LinkQueryEncoder();
+    private final ProbeReplyEncoder probeEncoder = new ProbeReplyEncoder();
 
     private @Nullable Link link;
     private boolean isOpen;
@@ -81,6 +83,7 @@ public final class OperatorLink {
     private OperatorRole role = OperatorRole.RECOVERING;
     private Admission admission = Admission.ALL;
     private boolean isDiskFull;
+    private boolean isElected;
     private long term;
     private long verifiedPosition;
     private long timeMs;
@@ -129,6 +132,7 @@ public final class OperatorLink {
         link.close();
         link = null;
         role = OperatorRole.RECOVERING;
+        isElected = false;
         nextConnectNs = context.clock().nanoTime() + reconnectDelayNs;
         reconnectDelayNs = Math.min(2 * reconnectDelayNs, MAX_RECONNECT_DELAY_NS);
         if (isOpen) {
@@ -214,6 +218,10 @@ public final class OperatorLink {
         return verifiedPosition;
     }
 
+    boolean isElected() {
+        return isElected;
+    }
+
     long getTimeMs() {
         return timeMs;
     }
@@ -225,6 +233,11 @@ public final class OperatorLink {
         term = status.term();
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();
+        isElected = status.isElected() == Flag.YES;
+        if (status.probeId() != 0) {
+            send(begin(probeEncoder).probeId(status.probeId()));
+            flush();
+        }
         reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
     }
 

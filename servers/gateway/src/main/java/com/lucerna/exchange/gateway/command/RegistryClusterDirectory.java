@@ -140,17 +140,17 @@ final class RegistryClusterDirectory implements ClusterDirectory {
             }
         }
         endpoints = candidates.tailMap(getMinGeneration()).values().stream()
-                .map(RegistryClusterDirectory::resolveCluster)
+                .map(RegistryClusterDirectory::listEndpoints)
                 .toList();
     }
 
-    private static ClusterEndpoints resolveCluster(Cluster cluster) {
+    private static ClusterEndpoints listEndpoints(Cluster cluster) {
         return new ClusterEndpoints(
                 cluster.generation(),
                 cluster.operators().stream()
                         .map(member -> new ClusterEndpoints.OperatorEndpoints(
-                                new InetSocketAddress(member.host(), member.orderPort()),
-                                new InetSocketAddress(member.host(), member.feedPort())))
+                                InetSocketAddress.createUnresolved(member.host(), member.orderPort()),
+                                InetSocketAddress.createUnresolved(member.host(), member.feedPort())))
                         .toList());
     }
 }

@@ -126,7 +126,7 @@ final class OperatorServer {
                 new InetSocketAddress(
                         spec.getOwnConfig().host(), spec.getOwnConfig().statusPort()),
                 metrics,
-                () -> node.getReport().hasRecovered(),
+                () -> node.getReport().canServe(),
                 () -> node.getReport().toJson());
         writerLoop.start(log.getWriterAgent());
         backgroundLoop.start(log.getBackgroundAgent());

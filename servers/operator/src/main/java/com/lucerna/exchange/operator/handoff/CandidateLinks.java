@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -55,6 +56,7 @@ public final class CandidateLinks extends FrameListener {
 
     private final RaftLog log;
     private final Replica replica;
+    private final GatewayReach gateways;
     private final NanoClock clock;
     private final long timeoutNs;
     private final List<Candidate> candidates = new ArrayList<>();
@@ -66,9 +68,10 @@ public final class CandidateLinks extends FrameListener {
     private final ArchivePin archivePin = new ArchivePin();
     private int activeSuccessor;
 
-    public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, NanoClock clock) {
+    public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, GatewayReach gateways, NanoClock clock) {
         this.log = log;
         this.replica = replica;
+        this.gateways = gateways;
         this.clock = clock;
         timeoutNs = 3 * TimeUnit.MILLISECONDS.toNanos(spec.getLinkTimeoutMs());
     }
@@ -89,7 +92,8 @@ public final class CandidateLinks extends FrameListener {
                 writer.begin(statusEncoder)
                         .verifiedPosition(isRecovered ? replica.getVerifiedPosition() : 0)
                         .verifiedTimeMs(replica.getVerifiedTimeMs())
-                        .isLeader(FrameWriter.toFlag(isLeader));
+                        .isLeader(FrameWriter.toFlag(isLeader))
+                        .reachedShardCount(gateways.getStableCount());
                 writer.send(candidate.link, statusEncoder);
             }
             candidate.link.flush();

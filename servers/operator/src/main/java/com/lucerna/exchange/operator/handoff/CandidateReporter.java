@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.handoff;
 
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
@@ -21,18 +22,26 @@ public final class CandidateReporter {
     private final Replica replica;
     private final LogAppender appender;
     private final SnapshotService snapshots;
+    private final GatewayReach gateways;
     private final String membershipDigest;
     private final byte[] hash = new byte[OutputChain.HASH_BYTES];
+    private int sourceShardCount;
     private long lastReportNs;
     private long reportedPosition;
     private boolean isActivationReported;
 
     public CandidateReporter(
-            OperatorSpec spec, Replica replica, LogAppender appender, SnapshotService snapshots, long nowNs) {
+            OperatorSpec spec,
+            Replica replica,
+            LogAppender appender,
+            SnapshotService snapshots,
+            GatewayReach gateways,
+            long nowNs) {
         this.spec = spec;
         this.replica = replica;
         this.appender = appender;
         this.snapshots = snapshots;
+        this.gateways = gateways;
         membershipDigest = spec.digestMembership();
         lastReportNs = nowNs - INTERVAL_NS;
     }
@@ -54,6 +63,19 @@ public final class CandidateReporter {
             throw new IllegalStateException(
                     "another cluster has taken over as generation=" + spec.getGeneration() + ": " + state.getPlan());
         }
+    }
+
+    void setSourceShardCount(int shardCount) {
+        sourceShardCount = shardCount;
+    }
+
+    /**
+     * Returns how many fewer gateway shards this operator reaches than blue's leader does. If that one names none, as in the
+     * first release, half of the configured shards are required.
+     */
+    int getMissingShardCount() {
+        int requiredCount = sourceShardCount > 0 ? sourceShardCount : Math.ceilDiv(gateways.getConfiguredCount(), 2);
+        return Math.max(0, requiredCount - gateways.getReachedCount());
     }
 
     /** Returns whether a handoff to this cluster is pending and this operator's report can decide it. */
@@ -90,6 +112,7 @@ public final class CandidateReporter {
     private boolean isReady() {
         return appender.isReady()
                 && hasReproducedDigest()
+                && getMissingShardCount() == 0
                 && replica.getHistory().contains(replica.getVerifiedIndex());
     }
 

@@ -163,7 +163,7 @@ public final class HandoffCoordinator implements EpochEnder {
                 return appendSeal(timeMs, lagMs);
             }
             String reason = lagMs == NO_REPORT
-                    ? "the new cluster has no leader that reproduced a state digest"
+                    ? "the new cluster has no leader that reproduced a state digest and reaches the gateways"
                     : "the new cluster had lagMs=" + lagMs;
             if (!appendAbort(reason)) {
                 return false;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -78,7 +79,8 @@ public final class LogImporter implements OperatorLink.Handler {
             Replica replica,
             StateRestorer restorer,
             LogAppender appender,
-            SnapshotService snapshots) {
+            SnapshotService snapshots,
+            GatewayReach gateways) {
         this.spec = spec;
         this.sourceCluster = sourceCluster;
         this.network = network;
@@ -88,7 +90,7 @@ public final class LogImporter implements OperatorLink.Handler {
         this.appender = appender;
         this.snapshots = snapshots;
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
-        reporter = new CandidateReporter(spec, replica, appender, snapshots, clock.nanoTime());
+        reporter = new CandidateReporter(spec, replica, appender, snapshots, gateways, clock.nanoTime());
         stream = new ImportStream(appender, spec.settings().importWindowBytes());
         sources = new Source[sourceCluster.operators().size()];
         Arrays.setAll(
@@ -224,6 +226,10 @@ public final class LogImporter implements OperatorLink.Handler {
                 : Math.max(0, sourceTimeMs - replica.getOutlook().getTimeMs());
     }
 
+    public int getMissingShardCount() {
+        return reporter.getMissingShardCount();
+    }
+
     public boolean hasReproducedDigest() {
         return reporter.hasReproducedDigest();
     }
@@ -239,6 +245,9 @@ public final class LogImporter implements OperatorLink.Handler {
                 SourceStatusDecoder status = frame.decode(statusDecoder);
                 source.verifiedPosition = status.verifiedPosition();
                 source.isLeader = status.isLeader() == Flag.YES;
+                if (source.isLeader) {
+                    reporter.setSourceShardCount(status.reachedShardCount());
+                }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
             }
             case ExportedEntriesDecoder.TEMPLATE_ID -> {

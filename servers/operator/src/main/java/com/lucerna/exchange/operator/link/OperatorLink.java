@@ -49,7 +49,7 @@ public final class OperatorLink extends FrameListener {
     /** Starts a connection if there is none and the last one ended long enough ago. */
     public void dialIfDue(Network network, String host, int port, long nowNs) {
         if (link == null && nowNs - deadlineNs >= 0) {
-            link = network.connect(new InetSocketAddress(host, port), LinkKind.INTERNAL, this);
+            link = network.connect(InetSocketAddress.createUnresolved(host, port), LinkKind.INTERNAL, this);
             deadlineNs = nowNs + timeoutNs + HANDSHAKE_ALLOWANCE_NS;
         }
     }

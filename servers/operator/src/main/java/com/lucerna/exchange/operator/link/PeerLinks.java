@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.link;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.consensus.RaftTransport;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
@@ -13,11 +14,15 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** The peer port, and one connection to each other operator of the cluster, which the lower id dials. */
+/**
+ * The peer port, and two connections to each other operator of the cluster. The lower id dials the data link. The higher
+ * id dials the control link, which carries only heartbeats and votes, and ends with the data link.
+ */
 public final class PeerLinks implements RaftTransport, LinkListener {
     private final OperatorSpec spec;
     private final Network network;
     private final OperatorLink[] peers;
+    private final OperatorLink[] controlLinks;
     private final boolean[] hasUnflushedFrames;
     private final FrameWriter writer = new FrameWriter();
     private final LinkListener candidateListener;
@@ -33,9 +38,12 @@ public final class PeerLinks implements RaftTransport, LinkListener {
         this.network = network;
         this.candidateListener = candidateListener;
         peers = new OperatorLink[spec.getOperatorCount()];
+        controlLinks = new OperatorLink[peers.length];
         hasUnflushedFrames = new boolean[peers.length];
         for (int peerId = 0; peerId < peers.length; peerId++) {
             peers[peerId] = new OperatorLink(spec.getGeneration(), peerId, spec.getLinkTimeoutMs(), clock, handler);
+            controlLinks[peerId] = new OperatorLink(
+                    spec.getGeneration(), peerId, spec.getLinkTimeoutMs(), clock, new ControlHandler(handler));
         }
     }
 
@@ -53,10 +61,21 @@ public final class PeerLinks implements RaftTransport, LinkListener {
             if (link != null && link.getQueuedBytes() > spec.settings().maxLinkQueueBytes()) {
                 peer.closeLink();
             }
+            if (!isConnected(peerId)) {
+                controlLinks[peerId].closeLink();
+            }
             if (peerId > spec.operatorId()) {
                 OperatorConfig config = spec.cluster().getOperator(peerId);
                 peer.dialIfDue(network, config.host(), config.peerPort(), nowNs);
             }
+        }
+    }
+
+    /** Dials a missing control link, if that is this operator's part. Call it when the peer offers one. */
+    public void dialControlLink(int peerId, long nowNs) {
+        if (peerId < spec.operatorId()) {
+            OperatorConfig config = spec.cluster().getOperator(peerId);
+            controlLinks[peerId].dialIfDue(network, config.host(), config.peerPort(), nowNs);
         }
     }
 
@@ -91,6 +110,15 @@ public final class PeerLinks implements RaftTransport, LinkListener {
         }
     }
 
+    @Override
+    public void sendControl(int peerId, DirectBuffer buffer, int offset, int length) {
+        Link link = controlLinks[peerId].getOpenLink();
+        if (link != null) {
+            link.send(buffer, offset, length);
+            link.flush();
+        }
+    }
+
     public void flushLinks() {
         for (int peerId = 0; peerId < peers.length; peerId++) {
             Link link = peers[peerId].getOpenLink();
@@ -106,9 +134,11 @@ public final class PeerLinks implements RaftTransport, LinkListener {
         PeerIdentity peer = link.getPeer();
         if (isCandidate(link)) {
             candidateListener.onOpen(link);
-        } else if (isDialingPeer(peer)) {
-            link.setAttachment(peers[peer.id()]);
-            peers[peer.id()].acceptLink(link);
+        } else if (isPeer(peer)) {
+            controlLinks[peer.id()].closeLink();
+            OperatorLink accepted = (peer.id() < spec.operatorId() ? peers : controlLinks)[peer.id()];
+            link.setAttachment(accepted);
+            accepted.acceptLink(link);
         } else {
             FrameListener.rejectLink(link, "it may not use the peer port of generation=" + spec.getGeneration());
         }
@@ -138,10 +168,25 @@ public final class PeerLinks implements RaftTransport, LinkListener {
                 || (peer.role() == PeerIdentity.Role.OPERATOR && peer.generation() > spec.getGeneration());
     }
 
-    private boolean isDialingPeer(PeerIdentity peer) {
+    private boolean isPeer(PeerIdentity peer) {
         return peer.role() == PeerIdentity.Role.OPERATOR
                 && peer.generation() == spec.getGeneration()
                 && peer.id() >= 0
-                && peer.id() < spec.operatorId();
+                && peer.id() < peers.length
+                && peer.id() != spec.operatorId();
+    }
+
+    /** Passes on the frames of a control link. Only the data link decides whether a peer is connected. */
+    private record ControlHandler(OperatorLink.Handler target) implements OperatorLink.Handler {
+        @Override
+        public void onOpened(int operatorId, Link link) {}
+
+        @Override
+        public void onFrame(int operatorId, Frame frame) {
+            target.onFrame(operatorId, frame);
+        }
+
+        @Override
+        public void onClosed(int operatorId) {}
     }
 }

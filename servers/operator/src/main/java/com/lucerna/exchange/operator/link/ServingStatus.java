@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.link;
 
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,8 @@ public record ServingStatus(
                 .isDiskFull(FrameWriter.toFlag(isDiskFull))
                 .verifiedPosition(verifiedPosition)
                 .timeMs(timeMs)
-                .nextGeneration(nextGeneration);
+                .nextGeneration(nextGeneration)
+                .probeId(0)
+                .isElected(Flag.NO);
     }
 }

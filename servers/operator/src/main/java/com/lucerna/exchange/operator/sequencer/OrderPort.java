@@ -1,6 +1,8 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.ServingStatus;
@@ -13,7 +15,9 @@ import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
+import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
@@ -23,6 +27,7 @@ import com.lucerna.exchange.transport.OffloadedNetwork;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -38,6 +43,7 @@ public final class OrderPort extends FrameListener {
     private final RaftNode raft;
     private final Sequencer sequencer;
     private final CommitWitnesses witnesses;
+    private final GatewayReach gateways;
     private final LongConsumer abortRequestHandler;
     private final Shard[] shards;
     private final @Nullable Shard[] shardsById;
@@ -47,6 +53,7 @@ public final class OrderPort extends FrameListener {
     private final InputsDecoder inputsDecoder = new InputsDecoder();
     private final LinkQueryDecoder queryDecoder = new LinkQueryDecoder();
     private final ShardHelloDecoder helloDecoder = new ShardHelloDecoder();
+    private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
     private ServingStatus status;
     private long verifiedPosition;
     private long nextStatusNs;
@@ -57,12 +64,14 @@ public final class OrderPort extends FrameListener {
             RaftNode raft,
             Sequencer sequencer,
             CommitWitnesses witnesses,
+            GatewayReach gateways,
             LongConsumer abortRequestHandler,
             long nowNs) {
         this.spec = spec;
         this.raft = raft;
         this.sequencer = sequencer;
         this.witnesses = witnesses;
+        this.gateways = gateways;
         this.abortRequestHandler = abortRequestHandler;
         List<Integer> shardIds = spec.listShardIds();
         shards = shardIds.stream().map(Shard::new).toArray(Shard[]::new);
@@ -101,9 +110,7 @@ public final class OrderPort extends FrameListener {
             // The time in which this operator did not read does not count as the silence of a shard.
             shard.isHeard |= hasPaused || isReadingPaused || isNewLeader || !sequencer.isAccepting();
             checkShard(shard, nowNs);
-            if (shard.link != null) {
-                sendStatus(shard.link);
-            }
+            sendStatusWithProbe(shard);
         }
     }
 
@@ -126,11 +133,22 @@ public final class OrderPort extends FrameListener {
         }
     }
 
-    private void sendStatus(Link link) {
-        writer.send(
-                link,
-                status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLogTimeMs())
-                        .historyId(spec.historyId()));
+    private void sendStatusWithProbe(Shard shard) {
+        if (shard.link != null && shard.reach != null) {
+            sendStatus(shard.link, shard.reach.startProbe());
+        }
+    }
+
+    private void sendStatus(Link link, long probeId) {
+        boolean isElected = raft.getRole() == RaftRole.LEADER
+                && status.nextGeneration() == 0
+                && status.role() != OperatorRole.STANDBY
+                && status.role() != OperatorRole.RETIRED;
+        status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLogTimeMs())
+                .historyId(spec.historyId())
+                .probeId(probeId)
+                .isElected(FrameWriter.toFlag(isElected));
+        writer.send(link, statusEncoder);
     }
 
     /** Asks every connected shard to adopt {@code term} and report what it has released. */
@@ -200,7 +218,7 @@ public final class OrderPort extends FrameListener {
         } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
                 && frame.getTemplateId() == AbortRequestDecoder.TEMPLATE_ID) {
             abortRequestHandler.accept(frame.decode(new AbortRequestDecoder()).announcementId());
-            sendStatus(link);
+            sendStatus(link, 0);
             link.flush();
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
@@ -218,14 +236,17 @@ public final class OrderPort extends FrameListener {
         }
         shard.closeLink();
         shard.link = link;
+        shard.reach = gateways.openConnection();
         shard.isHeard = true;
         link.setAttachment(shard);
         link.setReadEnabled(!isReadingPaused);
-        sendStatus(link);
+        sendStatusWithProbe(shard);
     }
 
     private void handleShardFrame(Shard shard, Link link, Frame frame) {
         shard.isHeard = true;
+        GatewayReach.Connection reach = Objects.requireNonNull(shard.reach);
+        reach.recordFrame();
         switch (frame.getTemplateId()) {
             case InputsDecoder.TEMPLATE_ID -> {
                 InputsDecoder inputs = frame.decode(inputsDecoder);
@@ -248,6 +269,8 @@ public final class OrderPort extends FrameListener {
                     witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex(), reply.activeGeneration());
                 }
             }
+            case ProbeReplyDecoder.TEMPLATE_ID ->
+                reach.recordReply(frame.decode(probeDecoder).probeId());
             case ShardHelloDecoder.TEMPLATE_ID -> {}
             default -> throw frame.createUnexpectedError();
         }
@@ -257,7 +280,7 @@ public final class OrderPort extends FrameListener {
     public void onClose(Link link, String reason) {
         if (link.getAttachment() instanceof Shard shard && link.equals(shard.link)) {
             LOG.info("Gateway shardId={} disconnected: {}", shard.id, reason);
-            shard.link = null;
+            shard.closeLink();
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.protocol.sbe.OutputsEncoder;
 import com.lucerna.exchange.transport.Link;
@@ -12,6 +13,8 @@ final class Shard {
 
     @Nullable
     Link link;
+
+    GatewayReach.@Nullable Connection reach;
 
     /** Set by each frame, and cleared by the periodic check for silence. */
     boolean isHeard;
@@ -27,6 +30,10 @@ final class Shard {
         if (link != null) {
             link.close();
             link = null;
+        }
+        if (reach != null) {
+            reach.close();
+            reach = null;
         }
     }
 }

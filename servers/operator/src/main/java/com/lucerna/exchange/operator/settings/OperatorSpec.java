@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,10 @@ public record OperatorSpec(
         return HandoffPlan.digestMembership(cluster.operators().stream()
                 .map(operator -> HexFormat.of().parseHex(operator.publicKey()))
                 .toList());
+    }
+
+    public long getElectionTimeoutNs() {
+        return TimeUnit.MILLISECONDS.toNanos(cluster.electionTimeoutMs());
     }
 
     /** Returns the silence after which a link to another operator is closed and opened again. */

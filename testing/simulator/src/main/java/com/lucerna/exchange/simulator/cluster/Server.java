@@ -4,6 +4,7 @@ import com.lucerna.exchange.simulator.runtime.Host;
 import com.lucerna.exchange.simulator.runtime.PowerLossError;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,26 @@ public abstract class Server {
     public final Runnable pause() {
         addPauses(1);
         return () -> addPauses(-1);
+    }
+
+    /** Lets the process run for {@code runMs} in every {@code periodMs}, as a CPU quota does, until the returned action runs. */
+    public final Runnable throttleCpu(long runMs, long periodMs) {
+        var isEnded = new AtomicBoolean();
+        scheduleThrottling(runMs, periodMs, isEnded);
+        return () -> isEnded.set(true);
+    }
+
+    private void scheduleThrottling(long runMs, long periodMs, AtomicBoolean isEnded) {
+        if (!isEnded.get()) {
+            scheduler.scheduleAfterMs(periodMs - runMs, pause());
+            scheduler.scheduleAfterMs(periodMs, () -> scheduleThrottling(runMs, periodMs, isEnded));
+        }
+    }
+
+    /** Caps what the host sends until the returned action runs. */
+    public final Runnable capLink(long bytesPerSecond) {
+        host.setMaxBytesPerSecond(bytesPerSecond);
+        return () -> host.setMaxBytesPerSecond(0);
     }
 
     /** Stalls one thread for {@code durationMs}, or until the returned action runs. */

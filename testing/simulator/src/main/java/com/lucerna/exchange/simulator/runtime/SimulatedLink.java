@@ -151,7 +151,22 @@ final class SimulatedLink implements Link {
         var segment = new Segment(frames, isFinal, fabric.drawArrivalNs(), scheduler.getNowMs());
         inFlight.add(segment);
         if (inFlight.size() == 1) {
-            scheduler.scheduleAtNs(segment.arrivalNs(), this::deliverSegment);
+            scheduler.scheduleAtNs(segment.arrivalNs(), this::passInterface);
+        }
+    }
+
+    /** A connection has one segment in its host's queue at a time, so connections share a capped interface. */
+    private void passInterface() {
+        Segment segment = inFlight.peek();
+        long byteCount = 0;
+        for (byte[] frame : segment == null ? List.<byte[]>of() : segment.frames()) {
+            byteCount += frame.length;
+        }
+        long delayNs = getLocalHost().reserveTransmissionNs(byteCount);
+        if (delayNs == 0) {
+            deliverSegment();
+        } else {
+            scheduler.scheduleAtNs(scheduler.getNowNs() + delayNs, this::deliverSegment);
         }
     }
 
@@ -180,7 +195,7 @@ final class SimulatedLink implements Link {
         if (segment.isFinal()) {
             target.fail("the peer closed the connection");
         } else if (!inFlight.isEmpty()) {
-            scheduler.scheduleAtNs(inFlight.element().arrivalNs(), this::deliverSegment);
+            scheduler.scheduleAtNs(inFlight.element().arrivalNs(), this::passInterface);
         }
     }
 

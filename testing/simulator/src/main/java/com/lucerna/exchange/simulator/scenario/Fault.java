@@ -13,6 +13,11 @@ public enum Fault {
     ISOLATE(Target.OPERATOR),
     /** The gateways still reach the operator. */
     ISOLATE_FROM_PEERS(Target.OPERATOR),
+    /** One direction or both; the other operators still reach it. */
+    ISOLATE_FROM_GATEWAYS(Target.OPERATOR),
+    /** The process runs for a tenth of each period. */
+    THROTTLE_CPU(Target.OPERATOR),
+    CAP_LINK(Target.OPERATOR),
     BLOCK_INBOUND(Target.OPERATOR),
     BLOCK_OUTBOUND(Target.OPERATOR),
     /** One direction or both, between two operators. */
@@ -84,6 +89,9 @@ public enum Fault {
 
     /** Returns whether the fault defeats the detection of a simultaneous rollback (docs/recovery.md, Limits). */
     boolean hidesRollback() {
-        return target == Target.GATEWAY || this == CLOCK_FORWARD || this == CLOCK_BACKWARD;
+        return target == Target.GATEWAY
+                || this == ISOLATE_FROM_GATEWAYS
+                || this == CLOCK_FORWARD
+                || this == CLOCK_BACKWARD;
     }
 }

@@ -90,6 +90,12 @@ public final class FaultInjector {
             case PAUSE -> operator.pause();
             case ISOLATE -> partitionHosts(self, others);
             case ISOLATE_FROM_PEERS -> partitionHosts(self, cluster.listHosts());
+            case ISOLATE_FROM_GATEWAYS -> blockRandomDirections(self, simulation.listGatewayHosts());
+            case THROTTLE_CPU -> {
+                long runMs = scheduler.drawLogUniform(2, 12);
+                yield operator.throttleCpu(runMs, 10 * runMs);
+            }
+            case CAP_LINK -> operator.capLink(scheduler.drawLogUniform(10_000, 200_000));
             case BLOCK_INBOUND -> blockRoutes(others, self);
             case BLOCK_OUTBOUND -> blockRoutes(self, others);
             case BLOCK_ONE_PEER -> blockRandomDirections(self, List.of(pickElement(cluster.listHosts())));

@@ -191,6 +191,10 @@ public final class Simulation {
         return liveClusters;
     }
 
+    List<Host> listGatewayHosts() {
+        return gateways.stream().map(GatewayServer::getHost).toList();
+    }
+
     List<Host> listServerHosts() {
         return Stream.concat(
                         clusters.stream().flatMap(cluster -> cluster.listHosts().stream()),

@@ -20,6 +20,7 @@ final class Upgrades {
         GREEN_DIVERGENT,
         GREEN_KILLED,
         CLUSTERS_PARTITIONED,
+        GREEN_CUT_OFF_FROM_GATEWAYS,
         BLUE_LEADER_KILLED,
         BLUE_LEADER_PAUSED,
         GREEN_LEADER_KILLED,
@@ -37,8 +38,11 @@ final class Upgrades {
     private static final long MIXED_DURATION_MS = 6_000;
 
     /** After green's report these take the active cluster's majority away, so only healing ends the gap. */
-    private static final Set<HandoffFault> MAJORITY_FAULTS =
-            EnumSet.of(HandoffFault.GREEN_KILLED, HandoffFault.CLUSTERS_PARTITIONED, HandoffFault.GREEN_SLOW);
+    private static final Set<HandoffFault> MAJORITY_FAULTS = EnumSet.of(
+            HandoffFault.GREEN_KILLED,
+            HandoffFault.CLUSTERS_PARTITIONED,
+            HandoffFault.GREEN_SLOW,
+            HandoffFault.GREEN_CUT_OFF_FROM_GATEWAYS);
 
     private Upgrades() {}
 
@@ -105,6 +109,8 @@ final class Upgrades {
             case GREEN_KILLED -> applyToAll(upgrade.green, OperatorServer::kill);
             case CLUSTERS_PARTITIONED ->
                 simulation.injector.partitionHosts(upgrade.blue.listHosts(), upgrade.green.listHosts());
+            case GREEN_CUT_OFF_FROM_GATEWAYS ->
+                simulation.injector.partitionHosts(upgrade.green.listHosts(), simulation.listGatewayHosts());
             case BLUE_LEADER_KILLED -> applyToLeader(upgrade.blue, OperatorServer::kill);
             case BLUE_LEADER_PAUSED -> applyToLeader(upgrade.blue, OperatorServer::pause);
             case GREEN_LEADER_KILLED -> applyToLeader(upgrade.green, OperatorServer::kill);

@@ -1,0 +1,168 @@
+package com.lucerna.exchange.operator.leadership;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.link.LinkProbe;
+import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures this operator's {@link Fitness}, holds that of its peers, and as the leader hands over to a better one. */
+public final class FitnessMonitor {
+    /** The interval of {@link #sampleFitness}. A later call shows that the thread was not running. */
+    public static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(FitnessMonitor.class);
+    private static final long SMOOTHING_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** How long a fault lasts before it is reported, so that a failover or a reconnect raises no alarm. */
+    private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final OperatorSpec spec;
+    private final RaftNode raft;
+    private final GatewayReach gateways;
+    private final SuccessorChooser chooser;
+    private final FailureRecord failure = new FailureRecord();
+    private final Fitness[] peers;
+    private final long[] reportTimesNs;
+    private final LinkProbe[] probes;
+    private final long[] peerDelaysNs;
+    private long lastSampleNs;
+    private long meanDelayNs;
+    private long lastLeaderContactNs;
+    private long lastFullReachNs;
+
+    public FitnessMonitor(OperatorSpec spec, RaftNode raft, GatewayReach gateways, long nowNs) {
+        this.spec = spec;
+        this.raft = raft;
+        this.gateways = gateways;
+        chooser = new SuccessorChooser(spec.getElectionTimeoutNs());
+        peers = new Fitness[spec.getOperatorCount()];
+        reportTimesNs = new long[peers.length];
+        probes = new LinkProbe[peers.length];
+        peerDelaysNs = new long[peers.length];
+        for (int peerId = 0; peerId < peers.length; peerId++) {
+            resetPeer(peerId);
+        }
+        lastSampleNs = nowNs;
+        lastLeaderContactNs = nowNs;
+        lastFullReachNs = nowNs;
+    }
+
+    public void resetPeer(int peerId) {
+        peers[peerId] = Fitness.UNKNOWN;
+        probes[peerId] = new LinkProbe();
+    }
+
+    public LinkProbe getProbe(int peerId) {
+        return probes[peerId];
+    }
+
+    public void recordPeerFitness(int peerId, Fitness fitness, long nowNs) {
+        peers[peerId] = fitness;
+        reportTimesNs[peerId] = nowNs;
+    }
+
+    /** Returns what this operator tells its peers. */
+    public Fitness describeFitness(boolean canLead) {
+        return new Fitness(canLead, gateways.getStableCount(), meanDelayNs, failure.getDelayNs());
+    }
+
+    public void sampleFitness(boolean hasLogSpace, long nowNs) {
+        long elapsedNs = nowNs - lastSampleNs;
+        lastSampleNs = nowNs;
+        gateways.sampleConnections(nowNs);
+        long delayNs =
+                Math.max(0, elapsedNs - SAMPLE_INTERVAL_NS) + gateways.getMedianDelayNs() + getMajorityDelayNs(nowNs);
+        meanDelayNs += (long) ((delayNs - meanDelayNs) * Math.min(0.5, (double) elapsedNs / SMOOTHING_NS));
+        expireReports(nowNs);
+
+        if (raft.hasLiveLeader()) {
+            lastLeaderContactNs = nowNs;
+        }
+        if (gateways.getReachedCount() >= getMaxPeerShardCount()) {
+            lastFullReachNs = nowNs;
+        }
+        int leaderId = raft.getLeaderId();
+        failure.observeLeader(
+                leaderId != RaftNode.NO_NODE && chooser.isMuchSlower(peers[leaderId].serviceDelayNs(), meanDelayNs),
+                nowNs);
+        if (raft.canPropose()) {
+            compareWithPeers(new Fitness(hasLogSpace, gateways.getReachedCount(), delayNs, 0), elapsedNs);
+        } else {
+            chooser.clearEvidence();
+        }
+    }
+
+    private void expireReports(long nowNs) {
+        for (int peerId = 0; peerId < peers.length; peerId++) {
+            if (nowNs - reportTimesNs[peerId] > ServingStatus.INTERVAL_NS + spec.getElectionTimeoutNs()) {
+                peers[peerId] = Fitness.UNKNOWN;
+            }
+        }
+    }
+
+    private void compareWithPeers(Fitness own, long elapsedNs) {
+        SuccessorChooser.Choice choice = chooser.chooseSuccessor(own, peers, elapsedNs);
+        if (choice != null && raft.isVoter(choice.successorId())) {
+            LOG.warn("Handing over to operator id={}, because this operator {}", choice.successorId(), choice.reason());
+            failure.recordFailure(Math.max(meanDelayNs, own.serviceDelayNs()), lastSampleNs);
+            raft.transferLeadership(choice.successorId(), choice.reason());
+        }
+    }
+
+    /** Returns the round trip within which a majority answers, or 0 while too few peers answer probes. */
+    private long getMajorityDelayNs(long nowNs) {
+        int peerCount = 0;
+        for (LinkProbe probe : probes) {
+            if (probe.hasReply()) {
+                peerDelaysNs[peerCount++] = probe.getDelayNs(nowNs);
+            }
+        }
+        Arrays.sort(peerDelaysNs, 0, peerCount);
+        int requiredCount = spec.getMajorityCount() - 1;
+        return requiredCount == 0 || peerCount < requiredCount ? 0 : peerDelaysNs[requiredCount - 1];
+    }
+
+    private int getMaxPeerShardCount() {
+        int shardCount = 0;
+        for (Fitness peer : peers) {
+            shardCount = Math.max(shardCount, peer.reachedShardCount());
+        }
+        return shardCount;
+    }
+
+    public long getServiceDelayNs() {
+        return meanDelayNs;
+    }
+
+    /** Returns false if this operator has lost the majority, or reaches no gateway although a peer does. */
+    public boolean isConnected() {
+        return !isLeaderMissing() && !(isShardMissing() && gateways.getReachedCount() == 0);
+    }
+
+    private boolean isLeaderMissing() {
+        return lastSampleNs - lastLeaderContactNs > ALARM_DELAY_NS;
+    }
+
+    private boolean isShardMissing() {
+        return lastSampleNs - lastFullReachNs > ALARM_DELAY_NS;
+    }
+
+    public void addAlarms(List<String> alarms) {
+        if (isLeaderMissing()) {
+            alarms.add("This operator has had no leader for durationMs="
+                    + TimeUnit.NANOSECONDS.toMillis(lastSampleNs - lastLeaderContactNs));
+        }
+        if (isShardMissing()) {
+            alarms.add("This operator is cut off from gateways: it reaches shardCount=" + gateways.getReachedCount()
+                    + ", and another operator reaches shardCount=" + getMaxPeerShardCount());
+        }
+        if (failure.getDelayNs() > 0) {
+            alarms.add("This operator recently found that another would serve clients better as the leader.");
+        }
+    }
+}

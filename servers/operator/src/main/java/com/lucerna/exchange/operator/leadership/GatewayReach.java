@@ -1,0 +1,103 @@
+package com.lucerna.exchange.operator.leadership;
+
+import com.lucerna.exchange.operator.link.LinkProbe;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+
+/** Tracks which gateway shards answer this operator, and how quickly. */
+public final class GatewayReach {
+    /** A gateway of the first release answers no probe, and sends a frame at least once a second. */
+    private static final long MAX_IDLE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** Exceeds the spread of the times at which a gateway reconnects to the operators. */
+    private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** One connection of a shard. */
+    public final class Connection {
+        private final LinkProbe probe = new LinkProbe();
+        private long lastFrameNs;
+        private long lastUnreachedNs;
+
+        private Connection(long nowNs) {
+            lastFrameNs = nowNs;
+            lastUnreachedNs = nowNs;
+        }
+
+        public long startProbe() {
+            return probe.startProbe(clock.nanoTime());
+        }
+
+        public void recordReply(long probeId) {
+            probe.recordReply(probeId, clock.nanoTime());
+        }
+
+        public void recordFrame() {
+            lastFrameNs = sampleNs;
+        }
+
+        public void close() {
+            connections.remove(this);
+        }
+
+        private boolean isReached(long nowNs) {
+            return probe.hasReply() ? probe.getSilenceNs(nowNs) < maxSilenceNs : nowNs - lastFrameNs < MAX_IDLE_NS;
+        }
+    }
+
+    private final NanoClock clock;
+    private final long maxSilenceNs;
+    private final List<Connection> connections = new ArrayList<>();
+    private final long[] delaysNs;
+    private long sampleNs;
+    private int reachedCount;
+    private int stableCount;
+
+    public GatewayReach(int shardCount, long electionTimeoutNs, NanoClock clock) {
+        this.clock = clock;
+        maxSilenceNs = electionTimeoutNs * 3 / 2;
+        delaysNs = new long[shardCount];
+        sampleNs = clock.nanoTime();
+    }
+
+    /** Adds a shard's connection. Its previous one must be closed. */
+    public Connection openConnection() {
+        var connection = new Connection(clock.nanoTime());
+        connections.add(connection);
+        return connection;
+    }
+
+    void sampleConnections(long nowNs) {
+        sampleNs = nowNs;
+        reachedCount = 0;
+        stableCount = 0;
+        for (Connection connection : connections) {
+            if (connection.isReached(nowNs)) {
+                delaysNs[reachedCount++] = connection.probe.hasReply() ? connection.probe.getDelayNs(nowNs) : 0;
+                stableCount += nowNs - connection.lastUnreachedNs >= STABLE_NS ? 1 : 0;
+            } else {
+                connection.lastUnreachedNs = nowNs;
+            }
+        }
+        Arrays.sort(delaysNs, 0, reachedCount);
+    }
+
+    public int getConfiguredCount() {
+        return delaysNs.length;
+    }
+
+    public int getReachedCount() {
+        return reachedCount;
+    }
+
+    /** Returns the shards that were reached throughout the last second. Other operators compare themselves with it. */
+    public int getStableCount() {
+        return stableCount;
+    }
+
+    long getMedianDelayNs() {
+        return reachedCount == 0 ? 0 : delaysNs[(reachedCount - 1) / 2];
+    }
+}

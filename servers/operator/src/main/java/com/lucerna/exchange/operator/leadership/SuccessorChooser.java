@@ -1,0 +1,103 @@
+package com.lucerna.exchange.operator.leadership;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.link.ServingStatus;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a leader has served clients worse than another operator would for long enough to hand over. */
+final class SuccessorChooser {
+    /** A decision to hand over. {@code reason} continues the sentence "leader id=N". */
+    record Choice(int successorId, String reason) {}
+
+    private final long timeoutNs;
+
+    /** The time for which a peer reached more shards, less the time for which none did. */
+    private long unreachedNs;
+
+    /** The same for a much shorter delay. */
+    private long slowNs;
+
+    SuccessorChooser(long electionTimeoutNs) {
+        timeoutNs = electionTimeoutNs;
+    }
+
+    boolean isMuchSlower(long delayNs, long otherDelayNs) {
+        return delayNs > 2 * otherDelayNs + timeoutNs / 5;
+    }
+
+    void clearEvidence() {
+        unreachedNs = 0;
+        slowNs = 0;
+    }
+
+    /** Takes the leader's comparison with its peers, {@code elapsedNs} after the previous one. */
+    @Nullable
+    Choice chooseSuccessor(Fitness own, Fitness[] peers, long elapsedNs) {
+        int widerId = findBest(peers, peer -> reachesMore(peer, own));
+        int fasterId = findBest(
+                peers,
+                peer -> peer.reachedShardCount() >= own.reachedShardCount()
+                        && isMuchSlower(own.serviceDelayNs(), peer.getExpectedDelayNs()));
+        unreachedNs = addEvidence(unreachedNs, widerId, elapsedNs);
+        slowNs = addEvidence(slowNs, fasterId, elapsedNs);
+
+        if (widerId != RaftNode.NO_NODE && unreachedNs > getRequiredUnreachedNs(peers[widerId])) {
+            return new Choice(
+                    widerId,
+                    "reached shardCount=%d, and operator id=%d reached shardCount=%d"
+                            .formatted(own.reachedShardCount(), widerId, peers[widerId].reachedShardCount()));
+        }
+        if (fasterId != RaftNode.NO_NODE && slowNs > 7 * timeoutNs) {
+            return new Choice(
+                    fasterId,
+                    "had serviceDelayMs=%d, and operator id=%d had serviceDelayMs=%d"
+                            .formatted(
+                                    TimeUnit.NANOSECONDS.toMillis(own.serviceDelayNs()),
+                                    fasterId,
+                                    TimeUnit.NANOSECONDS.toMillis(peers[fasterId].getExpectedDelayNs())));
+        }
+        int spareId = own.canLead()
+                ? RaftNode.NO_NODE
+                : findBest(peers, peer -> peer.reachedShardCount() >= Math.min(1, own.reachedShardCount()));
+        return spareId == RaftNode.NO_NODE ? null : new Choice(spareId, "was short of log space");
+    }
+
+    /**
+     * Every operator misses a failed gateway, but their reports of that are up to two status intervals apart. If the peer is
+     * slow too, as on starved CPUs, this operator's silence is probably a stall of the kind that the peer has as well.
+     */
+    private long getRequiredUnreachedNs(Fitness peer) {
+        return 2 * ServingStatus.INTERVAL_NS + timeoutNs / 2 + 16 * Math.max(0, peer.serviceDelayNs() - timeoutNs / 4);
+    }
+
+    /** An operator that has just handed over gets leadership back only for a large gain, or overload would rotate it. */
+    private static boolean reachesMore(Fitness peer, Fitness own) {
+        return peer.reachedShardCount() > (peer.failedDelayNs() == 0 ? 1 : 2) * own.reachedShardCount();
+    }
+
+    /** One long pause counts as one timeout, because it says little about the time after it. */
+    private long addEvidence(long totalNs, int peerId, long elapsedNs) {
+        return peerId == RaftNode.NO_NODE ? Math.max(0, totalNs - elapsedNs) : totalNs + Math.min(elapsedNs, timeoutNs);
+    }
+
+    private static int findBest(Fitness[] peers, Predicate<Fitness> isEligible) {
+        int bestId = RaftNode.NO_NODE;
+        for (int peerId = 0; peerId < peers.length; peerId++) {
+            Fitness peer = peers[peerId];
+            if (peer.canLead()
+                    && isEligible.test(peer)
+                    && (bestId == RaftNode.NO_NODE || isBetter(peer, peers[bestId]))) {
+                bestId = peerId;
+            }
+        }
+        return bestId;
+    }
+
+    private static boolean isBetter(Fitness first, Fitness second) {
+        return first.reachedShardCount() == second.reachedShardCount()
+                ? first.getExpectedDelayNs() < second.getExpectedDelayNs()
+                : first.reachedShardCount() > second.reachedShardCount();
+    }
+}

@@ -1,0 +1,42 @@
+package com.lucerna.exchange.operator.link;
+
+/** Times one link with probes that wait in the same queues as its data. A probe's id is the time at which it was sent. */
+public final class LinkProbe {
+    private long lastProbeId;
+    private boolean isWaiting;
+    private long waitStartNs;
+    private long roundTripNs;
+    private boolean hasReply;
+
+    /** Returns the id of a probe that is sent now. It is never 0. */
+    public long startProbe(long nowNs) {
+        if (!isWaiting) {
+            isWaiting = true;
+            waitStartNs = nowNs;
+        }
+        lastProbeId = nowNs | 1;
+        return lastProbeId;
+    }
+
+    public void recordReply(long probeId, long nowNs) {
+        hasReply = true;
+        isWaiting = probeId != lastProbeId;
+        waitStartNs = nowNs;
+        roundTripNs = Math.max(0, nowNs - probeId);
+    }
+
+    /** Returns false until the first reply. The first release sends none. */
+    public boolean hasReply() {
+        return hasReply;
+    }
+
+    /** Returns for how long a reply has been due without any arriving. Late replies that keep arriving are no silence. */
+    public long getSilenceNs(long nowNs) {
+        return isWaiting ? nowNs - waitStartNs : 0;
+    }
+
+    /** Returns the last round trip, or the present silence if that is longer. */
+    public long getDelayNs(long nowNs) {
+        return Math.max(roundTripNs, getSilenceNs(nowNs));
+    }
+}

@@ -1,0 +1,173 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.simulator.cluster.GatewayServer;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
+import com.lucerna.exchange.simulator.runtime.Host;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that leave Raft working, but keep the leader, a gateway or the next cluster from serving clients (P8, P9). */
+class PartialFailureTest {
+    @ParameterizedTest(name = "operatorCount={0} blocksInbound={1} blocksOutbound={2}")
+    @CsvSource({"3, true, true", "3, true, false", "5, false, true"})
+    void leaderThatIsCutOffFromGatewaysHandsOverAndReportsIt(
+            int operatorCount, boolean blocksInbound, boolean blocksOutbound) {
+        RunResult result = assertPasses(operatorCount, 2_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            List<Host> self = List.of(leader.getHost());
+            Runnable repair = FaultInjector.combineActions(List.of(
+                    simulation.injector.blockRoutes(simulation.listGatewayHosts(), blocksInbound ? self : List.of()),
+                    simulation.injector.blockRoutes(blocksOutbound ? self : List.of(), simulation.listGatewayHosts())));
+
+            simulation.runForMs(2_000);
+
+            simulation.checkGap(Promise.P8, "a leader without gateways", 500);
+            OperatorReport report = Objects.requireNonNull(leader.createReport());
+            assertThat(report.canServe()).isFalse();
+            assertThat(report.alarms()).anyMatch(alarm -> alarm.contains("cut off from gateways"));
+            assertThat(report.service().leaderChangeReason()).contains("reached shardCount=0");
+            repair.run();
+            simulation.waitUntil(
+                    "every operator to be healthy",
+                    () -> simulation.getActiveCluster().matchesAllReports(OperatorReport::canServe));
+        });
+        assertThat(result.refusedCount()).isZero();
+    }
+
+    @Test
+    void leaderThatIsCutOffFromOneGatewayHandsOverBeforeAnyRefusal() {
+        RunResult result = assertPasses(3, 2_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            Runnable repair = simulation.injector.partitionHosts(
+                    List.of(leader.getHost()), simulation.listGatewayHosts().subList(0, 1));
+            simulation.runForMs(2_000);
+            assertThat(getLeader(simulation)).isNotEqualTo(leader);
+            repair.run();
+        });
+        assertThat(result.refusedCount() + result.unknownCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void sessionsLeaveGatewayThatReachesNoOperator(int gatewayIndex) {
+        assertPasses(3, 2_000, simulation -> {
+            startTrading(simulation);
+            Runnable repair = simulation.injector.partitionHosts(
+                    simulation.getActiveCluster().listHosts(),
+                    List.of(simulation.listGatewayHosts().get(gatewayIndex)));
+
+            simulation.runForMs(1_000);
+            long failureCount = simulation.workload.getRefusedCount() + simulation.workload.getUnknownCount();
+            simulation.runForMs(3_000);
+
+            assertThat(simulation.workload.getRefusedCount() + simulation.workload.getUnknownCount())
+                    .isPositive()
+                    .isEqualTo(failureCount);
+            repair.run();
+        });
+    }
+
+    @Test
+    void failuresOfGatewaysKeepTheLeader() {
+        assertPasses(3, 2_000, simulation -> {
+            startTrading(simulation);
+            long term = getTerm(simulation);
+            for (int round = 0; round < 6; round++) {
+                GatewayServer gateway = simulation.gateways.get(round % 2);
+                Runnable repair = round < 2 ? gateway.kill() : round < 4 ? gateway.cutPower() : gateway.pause();
+                simulation.runForMs(1_007);
+                repair.run();
+                simulation.runForMs(2_000);
+            }
+            assertThat(getTerm(simulation)).isEqualTo(term);
+        });
+    }
+
+    @ParameterizedTest(name = "operatorCount={0} isLinkCapped={1}")
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void slowLeaderIsReplacedOnce(int operatorCount, boolean isLinkCapped) {
+        assertPasses(operatorCount, 20_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            long term = getTerm(simulation);
+            Runnable repair = createSlowdown(simulation, isLinkCapped).apply(leader);
+
+            simulation.runForMs(2_000);
+            assertThat(getLeader(simulation)).isNotEqualTo(leader);
+            simulation.runForMs(12_000);
+
+            assertThat(getTerm(simulation)).isEqualTo(term + 1);
+            repair.run();
+        });
+    }
+
+    @ParameterizedTest(name = "isLinkCapped={0}")
+    @CsvSource({"true, 2", "false, 0"})
+    void leadershipSettlesWhenEveryOperatorIsSlow(boolean isLinkCapped, int maxChangeCount) {
+        assertPasses(3, 20_000, simulation -> {
+            startTrading(simulation);
+            long term = getTerm(simulation);
+            Runnable repair = injectOnAll(simulation, createSlowdown(simulation, isLinkCapped));
+
+            simulation.runForMs(40_000);
+
+            assertThat(getTerm(simulation) - term).isLessThanOrEqualTo(maxChangeCount);
+            repair.run();
+        });
+    }
+
+    @ParameterizedTest(name = "gatewayCount={0}")
+    @ValueSource(ints = {1, 2})
+    void greenThatMissesGatewaysIsNeverSealed(int gatewayCount) {
+        assertPasses(3, 1_000, simulation -> {
+            startTrading(simulation);
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            simulation.injector.partitionHosts(
+                    upgrade.green.listHosts(), simulation.listGatewayHosts().subList(0, gatewayCount));
+            upgrade.announce();
+
+            assertThat(upgrade.waitForOutcome()).isFalse();
+
+            assertThat(upgrade.green.listReports())
+                    .allMatch(report -> report.handoff().missingShardCount() > 0);
+            simulation.checkGap(Promise.P9, "a new cluster without gateways", 25);
+            upgrade.finish(false);
+        });
+    }
+
+    /** Returns a cap at two thirds of what the leader sends, or a CPU quota of a tenth. */
+    private static Function<OperatorServer, Runnable> createSlowdown(Simulation simulation, boolean isLinkCapped) {
+        Host host = getLeader(simulation).getHost();
+        long initialBytes = host.getSentBytes();
+        simulation.runForMs(1_000);
+        long bytesPerSecond = (host.getSentBytes() - initialBytes) * 2 / 3;
+        return operator -> isLinkCapped ? operator.capLink(bytesPerSecond) : operator.throttleCpu(8, 80);
+    }
+
+    private static OperatorServer startTrading(Simulation simulation) {
+        simulation.workload.setTrading(true);
+        simulation.waitUntilHealthy();
+        simulation.runForMs(1_500);
+        simulation.environment.checks().gaps.restartMeasurement();
+        return getLeader(simulation);
+    }
+
+    private static long getTerm(Simulation simulation) {
+        SimulatedCluster cluster = simulation.getActiveCluster();
+        simulation.environment.scheduler().runUntil(() -> cluster.findLeader() != null, Simulation.HEALING_TIMEOUT_MS);
+        return Objects.requireNonNull(getLeader(simulation).createReport()).term();
+    }
+}
