@@ -9,6 +9,8 @@ import struct
 from audit.client.ed25519 import sign_message
 from audit.client.https import Json, Response, request_json
 
+_PORT_KINDS = ("peer", "order", "feed", "snapshot", "status")
+
 
 class Registry:
     def __init__(self, port: int, tls: ssl.SSLContext) -> None:
@@ -52,26 +54,45 @@ def encode_checkpoint(checkpoint: Json) -> bytes:
     )
 
 
-def create_announcement(seed: bytes, exchange_id: str, announcement_id: int, cluster_file: Json, epoch: int) -> Json:
-    """Returns the signed request that announces a handoff to the cluster of a cluster-G.toml."""
-    generation, rules_version = cluster_file["generation"], cluster_file["rules_version"]
-    message = _encode_string("lucerna.announcement.v1") + _encode_string(exchange_id)
-    message += struct.pack("<qii", announcement_id, generation, len(cluster_file["operators"]))
-    members = []
-    for member_id, entry in enumerate(cluster_file["operators"]):
-        ports = {f"{kind}Port": entry[f"{kind}_port"] for kind in ("peer", "order", "feed", "snapshot", "status")}
-        members.append({"id": member_id, "publicKey": entry["public_key"], "host": entry["host"]} | ports)
-        message += struct.pack("<i", member_id) + bytes.fromhex(entry["public_key"]) + _encode_string(entry["host"])
-        message += struct.pack("<5i", *ports.values())
-    message += struct.pack("<iq", rules_version, epoch)
-    announcement = {
+def describe_announcement(exchange_id: str, announcement_id: int, cluster_file: Json, epoch: int) -> Json:
+    """Returns the announcement of a handoff to the cluster of a cluster-G.toml."""
+    members = [
+        {"id": member_id, "publicKey": entry["public_key"], "host": entry["host"]}
+        | {f"{kind}Port": entry[f"{kind}_port"] for kind in _PORT_KINDS}
+        for member_id, entry in enumerate(cluster_file["operators"])
+    ]
+    return {
         "exchangeId": exchange_id,
         "id": announcement_id,
-        "cluster": {"generation": generation, "members": members},
-        "rulesVersion": rules_version,
+        "cluster": {"generation": cluster_file["generation"], "members": members},
+        "rulesVersion": cluster_file["rules_version"],
         "handoffEpoch": epoch,
     }
+
+
+def _encode_approved_fields(tag: str, announcement: Json) -> bytes:
+    cluster = announcement["cluster"]
+    message = _encode_string(tag) + _encode_string(announcement["exchangeId"])
+    message += struct.pack("<qii", announcement["id"], cluster["generation"], len(cluster["members"]))
+    for member in cluster["members"]:
+        message += struct.pack("<i", member["id"]) + bytes.fromhex(member["publicKey"]) + _encode_string(member["host"])
+        message += struct.pack("<5i", *(member[f"{kind}Port"] for kind in _PORT_KINDS))
+    return message + struct.pack("<i", announcement["rulesVersion"])
+
+
+def sign_announcement(seed: bytes, announcement: Json) -> Json:
+    message = _encode_approved_fields("lucerna.announcement.v1", announcement)
+    message += struct.pack("<q", announcement["handoffEpoch"])
     return {"announcement": announcement, "signature": sign_message(seed, message).hex()}
+
+
+def sign_approval(seed: bytes, member_id: int, announcement: Json) -> Json:
+    signature = sign_message(seed, _encode_approved_fields("lucerna.approval.v1", announcement))
+    approval = {key: announcement[key] for key in ("exchangeId", "cluster", "rulesVersion")}
+    return {
+        "approval": approval | {"announcementId": announcement["id"]},
+        "signature": {"memberId": member_id, "signature": signature.hex()},
+    }
 
 
 def create_deposit(wallet_master_key: bytes, account_id: int, request_id: int, amount: int) -> Json:

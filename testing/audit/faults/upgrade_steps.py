@@ -3,7 +3,7 @@
 import asyncio
 
 from audit.checks.settlement import check_forged_checkpoints
-from audit.client.registry import create_announcement
+from audit.client.registry import describe_announcement, sign_announcement, sign_approval
 from audit.cluster.deployment import EPOCH_S, format_hosts
 from audit.cluster.server import Server
 from audit.context import Context
@@ -47,9 +47,13 @@ class UpgradeSteps:
         """As announce_handoff, but epoch_count epochs ahead and through the API, which takes a predictable time."""
         last = (await self._context.registry.fetch_last_cluster())["announcement"]
         cluster_file = self._deployment.read_toml(f"cluster-{self._deployment.generation + 1}.toml")
+        announcement = describe_announcement(last["exchangeId"], last["id"] + 1, cluster_file, 0)
+        for member_id, server in enumerate(self._deployment.operators):
+            approval = sign_approval(self._deployment.read_secret(server.name, "signing.key"), member_id, announcement)
+            await self._context.registry.fetch_json("approvals", approval)
         seed = self._deployment.read_secret("administrator", "signing.key")
         epoch = (await self._deployment.operators[0].fetch_status())["epoch"] + epoch_count
-        body = create_announcement(seed, last["exchangeId"], last["id"] + 1, cluster_file, epoch)
+        body = sign_announcement(seed, announcement | {"handoffEpoch": epoch})
         await self._context.registry.fetch_json("announcements", body)
         return await self._fetch_handoff_time()
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the certificates that the exchange's authority has issued and has not revoked. Its source is {@code ca.pem}:
@@ -31,10 +32,20 @@ public final class AuthorityTrustManager implements X509TrustManager {
 
     private final X509TrustManager chainValidator;
     private final Set<BigInteger> revokedSerialNumbers;
+    private final @Nullable PinnedKeys pinnedKeys;
 
-    private AuthorityTrustManager(X509TrustManager chainValidator, Set<BigInteger> revokedSerialNumbers) {
+    private AuthorityTrustManager(
+            X509TrustManager chainValidator, Set<BigInteger> revokedSerialNumbers, @Nullable PinnedKeys pinnedKeys) {
+        this.pinnedKeys = pinnedKeys;
         this.chainValidator = chainValidator;
         this.revokedSerialNumbers = revokedSerialNumbers;
+    }
+
+    /** Returns the trust manager of a server or the administrator, which also enforces the {@link PinnedKeys}. */
+    public static AuthorityTrustManager load(Deployment deployment) {
+        AuthorityTrustManager authority = load(deployment.getAuthorityCertificateFile());
+        return new AuthorityTrustManager(
+                authority.chainValidator, authority.revokedSerialNumbers, PinnedKeys.fromDeployment(deployment));
     }
 
     public static AuthorityTrustManager load(Path authorityFile) {
@@ -63,7 +74,8 @@ public final class AuthorityTrustManager implements X509TrustManager {
             }
             return new AuthorityTrustManager(
                     (X509TrustManager) validators.getTrustManagers()[0],
-                    entries.stream().map(X509CRLEntry::getSerialNumber).collect(Collectors.toUnmodifiableSet()));
+                    entries.stream().map(X509CRLEntry::getSerialNumber).collect(Collectors.toUnmodifiableSet()),
+                    null);
         } catch (IOException | GeneralSecurityException e) {
             throw new UserInputException(
                     "invalid TLS certificate or revocation list of the authority: " + e.getMessage(), e);
@@ -73,13 +85,13 @@ public final class AuthorityTrustManager implements X509TrustManager {
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         chainValidator.checkClientTrusted(chain, authType);
-        checkNotRevoked(chain[0]);
+        checkRevocationAndPin(chain[0]);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         chainValidator.checkServerTrusted(chain, authType);
-        checkNotRevoked(chain[0]);
+        checkRevocationAndPin(chain[0]);
     }
 
     @Override
@@ -87,11 +99,14 @@ public final class AuthorityTrustManager implements X509TrustManager {
         return chainValidator.getAcceptedIssuers();
     }
 
-    private void checkNotRevoked(X509Certificate certificate) throws CertificateException {
+    private void checkRevocationAndPin(X509Certificate certificate) throws CertificateException {
         if (revokedSerialNumbers.contains(certificate.getSerialNumber())) {
             throw new CertificateException("the certificate is revoked: subject="
                     + certificate.getSubjectX500Principal().getName() + " serialNumber="
                     + certificate.getSerialNumber().toString(16));
+        }
+        if (pinnedKeys != null) {
+            pinnedKeys.checkCertificate(certificate);
         }
     }
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.settlement;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.config.Deployment;
 import java.net.URI;
@@ -77,6 +78,11 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     @Override
     public ClusterHistory getClusters() {
         return client.getResource("clusters", ClusterHistory.class);
+    }
+
+    @Override
+    public void postApproval(SignedApproval approval) {
+        client.postResource("approvals", approval, Map.class);
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.lucerna.exchange.settlement;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,10 @@ public interface Registry {
     /** Returns the initial cluster and every announcement since. */
     ClusterHistory getClusters();
 
+    /** Records an active operator's approval of a future announcement, in place of that operator's previous one. */
+    void postApproval(SignedApproval approval);
+
+    /** Registers an announcement that a majority of the active operators has approved. */
     void postAnnouncement(SignedAnnouncement announcement);
 
     void postAbort(AbortCertificate certificate);

@@ -39,10 +39,15 @@ public final class RegistryTls {
                 AuthorityTrustManager.load(authorityFile), REGISTRY_SUBJECT, loadKeyManagers(certificateFile, keyFile));
     }
 
+    /** Returns the context of an anonymous client of the server whose certificate has {@code serverSubject}. */
+    public static SSLContext createClientContext(Deployment deployment, String serverSubject) {
+        return createContext(AuthorityTrustManager.load(deployment), serverSubject, new KeyManager[0]);
+    }
+
     /** Returns the context in which {@code nodeName} connects to the server whose certificate has {@code serverSubject}. */
     public static SSLContext createClientContext(Deployment deployment, String nodeName, String serverSubject) {
         return createContext(
-                AuthorityTrustManager.load(deployment.getAuthorityCertificateFile()),
+                AuthorityTrustManager.load(deployment),
                 serverSubject,
                 loadKeyManagers(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)));
     }

@@ -32,8 +32,12 @@ public final class TlsCredentials {
 
     /** Creates credentials from PEM text. Without {@code identity} they can only open {@link LinkKind#CLIENT} links. */
     public TlsCredentials(String authorityCertificate, @Nullable PemCertificate identity) {
+        this(AuthorityTrustManager.parse(authorityCertificate), identity);
+    }
+
+    private TlsCredentials(AuthorityTrustManager trustManager, @Nullable PemCertificate identity) {
         checkPlatform();
-        trustManager = AuthorityTrustManager.parse(authorityCertificate);
+        this.trustManager = trustManager;
         this.identity = identity;
         // Reports a malformed file now, and loads the native library before any agent runs.
         prepareContext(identity == null ? LinkKind.CLIENT : LinkKind.INTERNAL, /* isServer= */ false);
@@ -53,7 +57,7 @@ public final class TlsCredentials {
     /** Loads the credentials of a server or of the administrator. */
     public static TlsCredentials load(Deployment deployment, String nodeName) {
         return new TlsCredentials(
-                PemCertificate.readText(deployment.getAuthorityCertificateFile()),
+                AuthorityTrustManager.load(deployment),
                 PemCertificate.load(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)));
     }
 

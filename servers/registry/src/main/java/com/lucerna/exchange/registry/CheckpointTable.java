@@ -18,6 +18,8 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -70,6 +72,8 @@ final class CheckpointTable {
         checkRoot(checkpoint, tree);
         if (checkpoint.epoch() > getLatestEpoch()) {
             replaceLeaves(tree);
+        } else {
+            checkCoveredByLatest(tree.getLeaves().asList());
         }
         var writer = new CanonicalWriter();
         certificate.writeTo(writer);
@@ -116,6 +120,22 @@ final class CheckpointTable {
                         "the withdrawals exceed depositedTotal=" + checkpoint.depositedTotal());
             }
             remainingTotal -= leaf.withdrawnTotal();
+        }
+    }
+
+    /** A late checkpoint may be older than any operator's history, so it must pay nothing beyond the latest one. */
+    private void checkCoveredByLatest(List<WithdrawalLeaf> leaves) {
+        Checkpoint latest = findCheckpoint(getLatestEpoch()).orElseThrow().checkpoint();
+        List<WithdrawalLeaf> latestLeaves =
+                loadTree(latest.withdrawalRoot()).getLeaves().asList();
+        for (WithdrawalLeaf leaf : leaves) {
+            int index =
+                    Collections.binarySearch(latestLeaves, leaf, Comparator.comparingInt(WithdrawalLeaf::accountId));
+            if (index < 0 || latestLeaves.get(index).withdrawnTotal() < leaf.withdrawnTotal()) {
+                throw new RegistryRefusalException(
+                        RefusalCode.INCONSISTENT_CHECKPOINT,
+                        leaf + " exceeds the account's total at the later epoch=" + latest.epoch());
+            }
         }
     }
 

@@ -13,6 +13,7 @@ import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.Signable;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
@@ -28,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class ClusterTable {
     private final JournaledTables tables;
     private final RegistryGenesis genesis;
+    private final ApprovalTable approvals;
 
     ClusterTable(JournaledTables tables, RegistryGenesis genesis) {
         this.tables = tables;
         this.genesis = genesis;
+        approvals = new ApprovalTable(tables);
     }
 
     void insertInitialCluster() {
@@ -44,6 +47,11 @@ final class ClusterTable {
     ClusterHistory getHistory() {
         return new ClusterHistory(tables.queryRows(
                 ClusterTable::mapRecord, "SELECT announcement, signature, state FROM clusters ORDER BY ordinal"));
+    }
+
+    void addApproval(SignedApproval signed) {
+        genesis.checkExchangeId(signed.approval().exchangeId());
+        approvals.addApproval(signed, getHistory());
     }
 
     void addAnnouncement(SignedAnnouncement signed, long latestEpoch) {
@@ -82,6 +90,7 @@ final class ClusterTable {
                             + ", and generation=" + announcement.cluster().generation() + " must exceed "
                             + confirmedGeneration);
         }
+        approvals.checkMajorityApproved(announcement, history.getConfirmedCluster());
         putRecord(announcement, signed.signature(), ClusterRecord.State.PENDING);
     }
 

@@ -2,6 +2,7 @@ package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -59,6 +60,10 @@ final class RegistryRoutes implements Routes {
             case "POST fundings" -> registry.fundAccounts(parseJson(body, FundingRequest.class));
             case "POST checkpoints" -> {
                 postCheckpoint(body);
+                yield Map.of();
+            }
+            case "POST approvals" -> {
+                registry.postApproval(parseJson(body, SignedApproval.class));
                 yield Map.of();
             }
             case "POST announcements" -> {

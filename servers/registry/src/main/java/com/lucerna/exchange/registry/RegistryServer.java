@@ -65,7 +65,7 @@ public final class RegistryServer implements AutoCloseable {
         return createTlsContext(
                 deployment.getCertificateFile(nodeName),
                 deployment.getTlsKeyFile(nodeName),
-                AuthorityTrustManager.load(deployment.getAuthorityCertificateFile()));
+                AuthorityTrustManager.load(deployment));
     }
 
     static SslContext createTlsContext(Path certificateFile, Path keyFile, AuthorityTrustManager trustManager) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.registry;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.config.UserInputException;
@@ -135,6 +136,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     @Override
     public ClusterHistory getClusters() {
         return computeInTransaction(clusters::getHistory);
+    }
+
+    @Override
+    public void postApproval(SignedApproval approval) {
+        runInTransaction(() -> clusters.addApproval(approval));
     }
 
     @Override

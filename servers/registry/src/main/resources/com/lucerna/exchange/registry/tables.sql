@@ -32,3 +32,8 @@ CREATE TABLE clusters (
     signature BLOB,
     state TEXT NOT NULL
 ) STRICT;
+
+CREATE TABLE approvals (
+    member_id INTEGER PRIMARY KEY,
+    signature BLOB NOT NULL
+) STRICT;

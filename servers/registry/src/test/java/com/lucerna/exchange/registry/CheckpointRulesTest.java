@@ -15,10 +15,12 @@ import static com.lucerna.exchange.registry.RegistryFixture.registerWithdrawal;
 import static com.lucerna.exchange.registry.RegistryFixture.signStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
@@ -110,7 +112,7 @@ class CheckpointRulesTest {
     @Test
     void acceptsOnlyTheNewClusterFromTheHandoffEpochInEitherOrder() {
         assertRefused(RefusalCode.WRONG_CLUSTER, () -> registry.postCheckpoint(createSubmission(2, 5)));
-        registry.postAnnouncement(createAnnouncement(1, 2, 5));
+        approveAndAnnounce(createAnnouncement(1, 2, 5));
         assertRefused(RefusalCode.WRONG_CLUSTER, () -> registry.postCheckpoint(createSubmission(1, 5)));
         assertRefused(RefusalCode.WRONG_CLUSTER, () -> registry.postCheckpoint(createSubmission(2, 4)));
         registry.postCheckpoint(createSubmission(2, 5));
@@ -123,7 +125,7 @@ class CheckpointRulesTest {
 
     @Test
     void refusedCheckpointDoesNotConfirmTheNewCluster() {
-        registry.postAnnouncement(createAnnouncement(1, 2, 5));
+        approveAndAnnounce(createAnnouncement(1, 2, 5));
         assertRefused(
                 RefusalCode.INCONSISTENT_CHECKPOINT,
                 () -> registry.postCheckpoint(createSubmission(2, 5, new WithdrawalLeaf(2, DEPOSITED_TOTAL + 1))));
@@ -132,7 +134,7 @@ class CheckpointRulesTest {
 
     @Test
     void abortByTheOldMajorityVoidsOnlyItsAnnouncement() {
-        registry.postAnnouncement(createAnnouncement(1, 2, 5));
+        approveAndAnnounce(createAnnouncement(1, 2, 5));
         assertRefused(RefusalCode.NO_MAJORITY, () -> registry.postAbort(createAbort(1, 1, 0, 0)));
         assertRefused(RefusalCode.WRONG_CLUSTER, () -> registry.postAbort(createAbort(1, 2, 0, 1, 2)));
         assertRefused(RefusalCode.UNKNOWN_ANNOUNCEMENT, () -> registry.postAbort(createAbort(2, 1, 0, 1)));
@@ -141,7 +143,7 @@ class CheckpointRulesTest {
         registry.postCheckpoint(createSubmission(1, 5));
         assertRefused(RefusalCode.REQUEST_ID_REUSED, () -> registry.postAnnouncement(createAnnouncement(1, 2, 5)));
 
-        registry.postAnnouncement(createAnnouncement(2, 2, 7));
+        approveAndAnnounce(createAnnouncement(2, 2, 7));
         registry.postAbort(createAbort(1, 1, 1, 2));
         registry.postCheckpoint(createSubmission(2, 7));
         assertThat(registry.getClusters().records())
@@ -160,10 +162,62 @@ class CheckpointRulesTest {
                         SignedAnnouncement.signAnnouncement(announcement.announcement(), createKey(1, 0))));
         assertRefused(RefusalCode.STALE_ANNOUNCEMENT, () -> registry.postAnnouncement(createAnnouncement(1, 2, 5)));
         assertRefused(RefusalCode.STALE_ANNOUNCEMENT, () -> registry.postAnnouncement(createAnnouncement(1, 1, 6)));
-        registry.postAnnouncement(announcement);
-        registry.postAnnouncement(announcement);
+        approveAndAnnounce(announcement);
+        approveAndAnnounce(announcement);
         assertRefused(RefusalCode.REQUEST_ID_REUSED, () -> registry.postAnnouncement(createAnnouncement(1, 2, 7)));
         assertRefused(RefusalCode.ANNOUNCEMENT_PENDING, () -> registry.postAnnouncement(createAnnouncement(2, 3, 9)));
+    }
+
+    @Test
+    void refusesAnAnnouncementThatNoMajorityOfTheActiveClusterApproved() {
+        SignedAnnouncement announcement = createAnnouncement(1, 2, 5);
+        Runnable post = () -> registry.postAnnouncement(announcement);
+        assertRefused(RefusalCode.NOT_APPROVED, post);
+        postApprovals(announcement, 1, 0, 0);
+        assertRefused(RefusalCode.UNAUTHORIZED, () -> postApprovals(announcement, 2, 1));
+        postApprovals(createAnnouncement(1, 3, 5), 1, 1);
+        postApprovals(createAnnouncement(2, 2, 5), 1, 2);
+        assertRefused(RefusalCode.NOT_APPROVED, post);
+        postApprovals(announcement, 1, 2);
+        post.run();
+
+        registry.postAbort(createAbort(1, 1, 0, 1));
+        assertRefused(RefusalCode.NOT_APPROVED, () -> registry.postAnnouncement(createAnnouncement(2, 2, 5)));
+        assertRefused(RefusalCode.REQUEST_ID_REUSED, () -> postApprovals(announcement, 1, 0));
+    }
+
+    @Test
+    void approvalsOfAReplacedClusterDoNotCount() {
+        approveAndAnnounce(createAnnouncement(1, 2, 5));
+        SignedAnnouncement next = createAnnouncement(2, 3, 9);
+        postApprovals(next, 1, 0, 1, 2);
+        registry.postCheckpoint(createSubmission(2, 5));
+        postApprovals(next, 2, 3, 4);
+        assertRefused(RefusalCode.NOT_APPROVED, () -> registry.postAnnouncement(next));
+        postApprovals(next, 2, 0);
+        registry.postAnnouncement(next);
+        assertThat(registry.getClusters().findPending()).isPresent();
+    }
+
+    @Test
+    void refusesALateCheckpointThatPaysMoreThanTheLatest() {
+        registry.postCheckpoint(createSubmission(1, 5, new WithdrawalLeaf(7, 100)));
+        for (WithdrawalLeaf leaf : List.of(new WithdrawalLeaf(7, 101), new WithdrawalLeaf(8, 1))) {
+            assertRefused(
+                    RefusalCode.INCONSISTENT_CHECKPOINT, () -> registry.postCheckpoint(createSubmission(1, 0, leaf)));
+        }
+    }
+
+    private void approveAndAnnounce(SignedAnnouncement announcement) {
+        postApprovals(announcement, 1, 0, 1);
+        registry.postAnnouncement(announcement);
+    }
+
+    private void postApprovals(SignedAnnouncement signed, int generation, int... memberIds) {
+        for (int memberId : memberIds) {
+            registry.postApproval(SignedApproval.signApproval(
+                    Approval.fromAnnouncement(signed.announcement()), memberId, createKey(generation, memberId)));
+        }
     }
 
     private void postCheckpoint(Checkpoint body, List<MemberSignature> signatures) {

@@ -113,19 +113,17 @@ public final class Upgrade {
      */
     public long announce(int generation, long handoffEpoch) {
         ClusterConfig candidate = deployment.loadCluster(generation);
-        long lastId = readHistory().records().stream()
-                .mapToLong(record -> record.announcement().id())
-                .max()
-                .orElse(0);
+        
         var announcement = new Announcement(
                 deployment.exchange().exchangeId(),
-                lastId + 1,
+                Approvals.getNextAnnouncementId(readHistory()),
                 DeploymentIdentities.describeCluster(candidate),
                 candidate.rulesVersion(),
                 handoffEpoch);
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
-            registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key));
+            approveWithLocalKeys(candidate, announcement.id());
+registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key));
         } catch (RegistryException e) {
             throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
         }
@@ -168,7 +166,16 @@ public final class Upgrade {
                 + getStatus(generation).describe());
     }
 
-    private static boolean isPendingBefore(UpgradeStatus status, long handoffEpoch) {
+    private void approveWithLocalKeys(ClusterConfig candidate, long announcementId) {
+try {
+new Approvals(deployment, registry).postApprovals(candidate, announcementId);
+} catch (RegistryRefusalException e) {
+// The registry of release 0.1.0 has no route for approvals, and requires none.
+if (e.getCode() != RefusalCode.NOT_FOUND) { throw e; }
+}
+}
+
+private static boolean isPendingBefore(UpgradeStatus status, long handoffEpoch) {
         return status.stage() == UpgradeStatus.Stage.ANNOUNCED
                 && status.handoffEpoch() == handoffEpoch
                 && status.epoch() < handoffEpoch;

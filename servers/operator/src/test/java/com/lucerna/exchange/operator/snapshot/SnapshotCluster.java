@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.snapshot;
 
+import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.ClusterMember;
@@ -145,8 +147,11 @@ final class SnapshotCluster implements AutoCloseable {
     }
 
     void announceHandoff(long id, long handoffEpoch) {
-        registry.postAnnouncement(SignedAnnouncement.signAnnouncement(
-                new Announcement(EXCHANGE_ID, id, describeCluster(2), 1, handoffEpoch), ADMINISTRATOR_KEY));
+        var announcement = new Announcement(EXCHANGE_ID, id, describeCluster(2), 1, handoffEpoch);
+for (int memberId = 0; memberId < 2; memberId++) {
+registry.postApproval(SignedApproval.signApproval(Approval.fromAnnouncement(announcement), memberId, createKey(1, memberId)));
+}
+registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, ADMINISTRATOR_KEY));
     }
 
     List<Long> getRegisteredEpochs() {

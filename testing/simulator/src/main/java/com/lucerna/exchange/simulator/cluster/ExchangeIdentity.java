@@ -46,7 +46,7 @@ public final class ExchangeIdentity {
         return getSigningKey(0, 1).getSeed();
     }
 
-    SigningKey getSigningKey(int generation, int operatorId) {
+    public SigningKey getSigningKey(int generation, int operatorId) {
         return KEYS.computeIfAbsent(
                 generation << Byte.SIZE | operatorId, seed -> SigningKey.generateKey(new SplittableRandom(seed)));
     }

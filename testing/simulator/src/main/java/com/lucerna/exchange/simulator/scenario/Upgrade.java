@@ -1,5 +1,7 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
@@ -75,7 +77,10 @@ final class Upgrade {
                 handoffEpoch);
         scheduler.writeTrace(
                 "announcing generation=" + green.getConfig().generation() + " for handoffEpoch=" + handoffEpoch);
-        registry.postAnnouncement(SignedAnnouncement.signAnnouncement(
+        for (int operatorId = 0; operatorId <= blue.getOperators().size() / 2; operatorId++) {
+registry.postApproval(SignedApproval.signApproval(Approval.fromAnnouncement(announcement), operatorId, simulation.environment.identity().getSigningKey(blue.getConfig().generation(), operatorId)));
+}
+registry.postAnnouncement(SignedAnnouncement.signAnnouncement(
                 announcement, simulation.environment.identity().getAdministratorKey()));
     }
 
