@@ -1,7 +1,7 @@
 package com.lucerna.exchange.launcher;
 
 import static com.lucerna.exchange.config.Deployment.ADMINISTRATOR_NAME;
-import static com.lucerna.exchange.config.Deployment.REGISTRY_NAME;
+import static com.lucerna.exchange.config.Deployment.FORMAT_VERSION;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ArchiveConfig;
@@ -11,187 +11,229 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ExchangeConfig.GatewayConfig;
 import com.lucerna.exchange.config.ExchangeConfig.RegistryConfig;
+import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.provision.PortAllocator;
+import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
-import com.lucerna.exchange.storage.DirectVolume;
-import com.lucerna.exchange.storage.LogSettings;
-import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.transport.CertificateAuthority;
 import com.lucerna.exchange.transport.PeerIdentity;
-import com.lucerna.exchange.transport.PeerIdentity.Role;
-import com.lucerna.exchange.transport.PemCertificate;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.PrimitiveIterator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Creates the configuration, keys, certificates and empty logs of a deployment and of its later clusters. */
+/** Creates a deployment and adds servers to it. Each step validates its configuration before it writes a file. */
 public final class DeploymentBuilder {
     private static final int SECRET_BYTES = 32;
     private static final int EXCHANGE_ID_BYTES = 8;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private DeploymentBuilder() {}
+    private final Provisioner provisioner;
+    private final PortAllocator ports;
+    private final String registryHost;
+    private final Map<Node, String> hostsByNewNode = new LinkedHashMap<>();
+
+    private DeploymentBuilder(Provisioner provisioner, PortAllocator ports, String registryHost) {
+        this.provisioner = provisioner;
+        this.ports = ports;
+        this.registryHost = registryHost;
+    }
+
+    private DeploymentBuilder(Deployment deployment, Provisioner provisioner) {
+        this(
+                provisioner,
+                PortAllocator.fromDeployment(deployment, provisioner.hasFixedPorts()),
+                deployment.exchange().registry().host());
+    }
+
+    /** Creates a deployment for this machine, without an archive. */
+    public static Deployment createDeployment(Path directory, DeploymentPlan plan) {
+        return createDeployment(directory, plan, null, List.of(), Provisioner.createProvisioner(null));
+    }
 
     /** Fills {@code directory}, which holds no deployment yet. It may hold a settings file. */
-    public static Deployment createDeployment(Path directory, DeploymentPlan plan) {
+    public static Deployment createDeployment(
+            Path directory,
+            DeploymentPlan plan,
+            @Nullable String mirrorHost,
+            List<String> archiveHosts,
+            Provisioner provisioner) {
         if (Deployment.isInitialized(directory)
                 || Files.exists(directory.resolve("keys"))
                 || Files.exists(directory.resolve("data"))) {
             throw new UserInputException(directory + " holds a deployment, or part of one; choose another --dir");
         }
-        PrimitiveIterator.OfInt ports = countFrom(plan.basePort() == 0 ? FreePorts.findRange() : plan.basePort());
+        int basePort = plan.basePort() == 0 ? FreePorts.findRange() : plan.basePort();
+        var builder = new DeploymentBuilder(
+                provisioner, new PortAllocator(basePort, provisioner.hasFixedPorts()), plan.registryHost());
         SigningKey adminKey = SigningKey.generateKey(RANDOM);
-        List<SigningKey> operatorKeys = generateKeys(plan.operatorHosts().size());
-        // Both files are validated before anything is written.
-        ExchangeConfig exchange = checkInput(() -> new ExchangeConfig(
-                Deployment.FORMAT_VERSION,
-                "lucerna-" + HexFormat.of().formatHex(generateSecret(), 0, EXCHANGE_ID_BYTES),
-                adminKey.getVerifyingKey().toString(),
-                plan.epochLengthMs(),
-                new RegistryConfig(plan.registryHost(), ports.nextInt(), ports.nextInt(), plan.hasFaucet()),
-                plan.gatewayHosts().stream()
-                        .map(host -> new GatewayConfig(
-                                host, ports.nextInt(), ports.nextInt(), ports.nextInt(), plan.shardCount()))
-                        .toList()));
-        ClusterConfig cluster = checkInput(() -> new ClusterConfig(
-                Deployment.FORMAT_VERSION,
-                1,
-                0,
-                RulesVersion.CURRENT,
-                plan.electionTimeoutMs(),
-                describeOperators(plan.operatorHosts(), operatorKeys, ports)));
-        var deployment = new Deployment(directory.toAbsolutePath().normalize(), exchange);
-        var authority = CertificateAuthority.generate();
-        authority.root().save(deployment.getAuthorityCertificateFile(), deployment.getAuthorityKeyFile());
-        writeSharedKeys(deployment, authority, adminKey);
-        writeCluster(deployment, authority, cluster, operatorKeys);
+        var deployment = new Deployment(directory.toAbsolutePath().normalize(), builder.planExchange(plan, adminKey));
+        Optional<MirrorConfig> mirror = Optional.ofNullable(mirrorHost).map(builder::planMirror);
+        ClusterConfig cluster =
+                builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs());
+        List<ArchiveConfig> archives = mapWithIndex(archiveHosts, builder::planArchive);
+
+        writeAdministratorKeys(deployment, adminKey);
+        builder.provisionNodes(deployment);
+        mirror.ifPresent(config -> TomlFiles.write(MirrorConfig.getFile(deployment), config));
+        IntStream.range(0, archives.size()).forEach(id -> deployment.saveArchive(id, archives.get(id)));
+        deployment.saveCluster(cluster);
         deployment.saveExchange();
         return deployment;
     }
 
-    /** Adds the next cluster, with new keys and unused ports, to take over from {@code sourceGeneration}. */
+    /** Adds the next cluster, with new keys, to take over from {@code sourceGeneration}. */
     public static ClusterConfig addGeneration(
-            Deployment deployment, List<String> hosts, int sourceGeneration, int rulesVersion) {
-        ClusterConfig newest =
-                deployment.loadCluster(deployment.listGenerations().getLast());
-        int electionTimeoutMs = deployment.loadCluster(sourceGeneration).electionTimeoutMs();
-        PrimitiveIterator.OfInt ports = countFrom(findUnusedPort(deployment));
-        List<SigningKey> keys = generateKeys(hosts.size());
-        ClusterConfig cluster = checkInput(() -> new ClusterConfig(
-                Deployment.FORMAT_VERSION,
-                newest.generation() + 1,
+            Deployment deployment,
+            List<String> hosts,
+            int sourceGeneration,
+            int rulesVersion,
+            Provisioner provisioner) {
+        var builder = new DeploymentBuilder(deployment, provisioner);
+        ClusterConfig cluster = builder.planCluster(
+                hosts,
+                deployment.listGenerations().getLast() + 1,
                 sourceGeneration,
                 rulesVersion,
-                electionTimeoutMs,
-                describeOperators(hosts, keys, ports)));
-        var authority = new CertificateAuthority(
-                PemCertificate.load(deployment.getAuthorityCertificateFile(), deployment.getAuthorityKeyFile()));
-        writeCluster(deployment, authority, cluster, keys);
+                deployment.loadCluster(sourceGeneration).electionTimeoutMs());
+        builder.provisionNodes(deployment);
+        deployment.saveCluster(cluster);
         return cluster;
     }
 
-    /** Adds an archive on {@code host}, with a certificate and unused ports, and returns its id. */
+    /** Adds an archive whose keys are in this directory, and returns its id. */
     public static int addArchive(Deployment deployment, String host) {
+        return addArchive(deployment, host, Provisioner.createProvisioner(null));
+    }
+
+    public static int addArchive(Deployment deployment, String host, Provisioner provisioner) {
         List<Integer> archiveIds = deployment.listArchiveIds();
         int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
-        int port = findUnusedPort(deployment);
-        ArchiveConfig archive = checkInput(() -> new ArchiveConfig(Deployment.FORMAT_VERSION, host, port, port + 1));
-        writeCertificate(
-                deployment,
-                CertificateAuthority.load(deployment),
-                Deployment.getArchiveName(archiveId),
-                new PeerIdentity(Role.ARCHIVE, 0, archiveId),
-                List.of());
+        var builder = new DeploymentBuilder(deployment, provisioner);
+        ArchiveConfig archive = builder.planArchive(archiveId, host);
+        builder.provisionNodes(deployment);
         deployment.saveArchive(archiveId, archive);
         return archiveId;
     }
 
-    /** Returns the port after those of the newest cluster and of every archive. */
-    private static int findUnusedPort(Deployment deployment) {
-        ClusterConfig newest =
-                deployment.loadCluster(deployment.listGenerations().getLast());
-        return 1
-                + deployment.listArchiveIds().stream()
-                        .mapToInt(id -> deployment.loadArchive(id).statusPort())
-                        .reduce(newest.operators().getLast().statusPort(), Math::max);
+    /** Adds the registry's mirror as a server on {@code host}, or moves it there. */
+    public static void addMirror(Deployment deployment, String host, Provisioner provisioner) {
+        var builder = new DeploymentBuilder(deployment, provisioner);
+        MirrorConfig mirror = builder.planMirror(host);
+        builder.provisionNodes(deployment);
+        TomlFiles.write(MirrorConfig.getFile(deployment), mirror);
     }
 
-    private static void writeSharedKeys(Deployment deployment, CertificateAuthority authority, SigningKey adminKey) {
-        byte[] masterSecret = generateSecret();
-        byte[] walletSecret = generateSecret();
-        SecretFiles.writeSecret(deployment.getSigningKeyFile(ADMINISTRATOR_NAME), adminKey.getSeed());
-        SecretFiles.writeSecret(deployment.getMasterSecretFile(ADMINISTRATOR_NAME), masterSecret);
-        for (String name : List.of(ADMINISTRATOR_NAME, REGISTRY_NAME)) {
-            SecretFiles.writeSecret(DeploymentIdentities.getWalletSecretFile(deployment, name), walletSecret);
+    /** Certifies the new TLS keys of existing servers, and revokes their earlier certificates. */
+    public static void replaceKeys(Deployment deployment, List<Node> nodes, Provisioner provisioner) {
+        var builder = new DeploymentBuilder(deployment, provisioner);
+        for (Node node : nodes) {
+            if (!new LocalCluster(deployment, true).listNodes().contains(node)) {
+                throw new UserInputException("the deployment has no node=" + node.getName());
+            }
+            builder.addNode(node, node.getStatusAddress(deployment).getHostString());
+            if (node.kind() == Node.Kind.OPERATOR
+                    && !provisioner
+                            .getVerifyingKey(node)
+                            .equals(deployment
+                                    .loadCluster(node.generation())
+                                    .getOperator(node.id())
+                                    .publicKey())) {
+                throw new UserInputException(
+                        "node=" + node.getName() + " has another signing key, which only an upgrade can change");
+            }
         }
-        writeCertificate(
-                deployment, authority, ADMINISTRATOR_NAME, new PeerIdentity(Role.ADMINISTRATOR, 0, 0), List.of());
-        writeCertificate(
-                deployment,
-                authority,
-                REGISTRY_NAME,
-                new PeerIdentity(Role.REGISTRY, 0, 0),
-                List.of(deployment.exchange().registry().host()));
-        for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
-            String name = Deployment.getGatewayName(index);
-            SecretFiles.writeSecret(deployment.getMasterSecretFile(name), masterSecret);
-            writeCertificate(
-                    deployment,
-                    authority,
-                    name,
-                    new PeerIdentity(Role.GATEWAY, 0, index),
-                    List.of(deployment.exchange().getGateway(index).host()));
-        }
+        builder.provisionNodes(deployment);
     }
 
-    private static void writeCluster(
-            Deployment deployment, CertificateAuthority authority, ClusterConfig cluster, List<SigningKey> keys) {
-        LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
-        for (int id = 0; id < keys.size(); id++) {
-            String name = Deployment.getOperatorName(cluster.generation(), id);
-            SecretFiles.writeSecret(
-                    deployment.getSigningKeyFile(name), keys.get(id).getSeed());
-            writeCertificate(
-                    deployment, authority, name, new PeerIdentity(Role.OPERATOR, cluster.generation(), id), List.of());
-            // The directory of an operator on another host is copied there, so it stays small.
-            boolean isLocal = cluster.operators().get(id).host().equals(DeploymentPlan.LOOPBACK);
-            SegmentedLog.format(
-                    new DirectVolume(deployment.getDataDirectory(name)),
-                    isLocal ? logSettings : logSettings.removePreallocation());
-        }
-        deployment.saveCluster(cluster);
+    private ExchangeConfig planExchange(DeploymentPlan plan, SigningKey adminKey) {
+        RegistryConfig registry = planNode(
+                Node.REGISTRY,
+                registryHost,
+                port -> new RegistryConfig(registryHost, port, port + 1, plan.hasFaucet()));
+        List<GatewayConfig> gateways = mapWithIndex(
+                plan.gatewayHosts(),
+                (id, host) -> planNode(
+                        Node.ofGateway(id),
+                        host,
+                        port -> new GatewayConfig(host, port, port + 1, port + 2, plan.shardCount())));
+        return checkInput(() -> new ExchangeConfig(
+                FORMAT_VERSION,
+                "lucerna-" + HexFormat.of().formatHex(generateSecret(), 0, EXCHANGE_ID_BYTES),
+                adminKey.getVerifyingKey().toString(),
+                plan.epochLengthMs(),
+                registry,
+                gateways));
     }
 
-    private static void writeCertificate(
-            Deployment deployment,
-            CertificateAuthority authority,
-            String name,
-            PeerIdentity identity,
-            List<String> hosts) {
+    private ClusterConfig planCluster(
+            List<String> hosts, int generation, int sourceGeneration, int rulesVersion, int electionTimeoutMs) {
+        List<OperatorConfig> operators = mapWithIndex(hosts, (id, host) -> {
+            Node node = Node.ofOperator(generation, id);
+            return planNode(
+                    node,
+                    host,
+                    port -> new OperatorConfig(
+                            host, port, port + 1, port + 2, port + 3, port + 4, provisioner.getVerifyingKey(node)));
+        });
+        ClusterConfig cluster = checkInput(() -> new ClusterConfig(
+                FORMAT_VERSION, generation, sourceGeneration, rulesVersion, electionTimeoutMs, operators));
+        // This refuses two operators with one key.
+        checkInput(() -> DeploymentIdentities.describeCluster(cluster));
+        return cluster;
+    }
+
+    private MirrorConfig planMirror(String host) {
+        return planNode(Node.MIRROR, host, port -> new MirrorConfig(FORMAT_VERSION, host, port, port + 1));
+    }
+
+    private ArchiveConfig planArchive(int id, String host) {
+        return planNode(Node.ofArchive(id), host, port -> new ArchiveConfig(FORMAT_VERSION, host, port, port + 1));
+    }
+
+    /** Returns the configuration that {@code configFactory} creates from the server's first port. */
+    private <T> T planNode(Node node, String host, IntFunction<T> configFactory) {
+        addNode(node, host);
+        return checkInput(() -> configFactory.apply(ports.allocatePorts(node.kind(), host)));
+    }
+
+    private void addNode(Node node, String host) {
+        provisioner.checkNode(node, host, registryHost);
+        hostsByNewNode.put(node, host);
+    }
+
+    private void provisionNodes(Deployment deployment) {
+        hostsByNewNode.forEach((node, host) -> provisioner.provisionNode(deployment, node, host));
+    }
+
+    private static void writeAdministratorKeys(Deployment deployment, SigningKey adminKey) {
+        var authority = CertificateAuthority.generate();
+        authority.root().save(deployment.getAuthorityCertificateFile(), deployment.getAuthorityKeyFile());
         authority
-                .issueCertificate(identity, hosts)
-                .save(deployment.getCertificateFile(name), deployment.getTlsKeyFile(name));
+                .issueCertificate(new PeerIdentity(PeerIdentity.Role.ADMINISTRATOR, 0, 0), List.of())
+                .save(deployment.getCertificateFile(ADMINISTRATOR_NAME), deployment.getTlsKeyFile(ADMINISTRATOR_NAME));
+        SecretFiles.writeSecret(deployment.getSigningKeyFile(ADMINISTRATOR_NAME), adminKey.getSeed());
+        SecretFiles.writeSecret(deployment.getMasterSecretFile(ADMINISTRATOR_NAME), generateSecret());
+        SecretFiles.writeSecret(
+                DeploymentIdentities.getWalletSecretFile(deployment, ADMINISTRATOR_NAME), generateSecret());
     }
 
-    private static List<OperatorConfig> describeOperators(
-            List<String> hosts, List<SigningKey> keys, PrimitiveIterator.OfInt ports) {
+    private static <T> List<T> mapWithIndex(List<String> hosts, BiFunction<Integer, String, T> mapper) {
         return IntStream.range(0, hosts.size())
-                .mapToObj(id -> new OperatorConfig(
-                        hosts.get(id),
-                        ports.nextInt(),
-                        ports.nextInt(),
-                        ports.nextInt(),
-                        ports.nextInt(),
-                        ports.nextInt(),
-                        keys.get(id).getVerifyingKey().toString()))
+                .mapToObj(id -> mapper.apply(id, hosts.get(id)))
                 .toList();
     }
 
@@ -201,16 +243,6 @@ public final class DeploymentBuilder {
         } catch (IllegalArgumentException exception) {
             throw new UserInputException(String.valueOf(exception.getMessage()), exception);
         }
-    }
-
-    private static PrimitiveIterator.OfInt countFrom(int firstPort) {
-        return IntStream.iterate(firstPort, port -> port + 1).iterator();
-    }
-
-    private static List<SigningKey> generateKeys(int count) {
-        return Stream.generate(() -> SigningKey.generateKey(RANDOM))
-                .limit(count)
-                .toList();
     }
 
     private static byte[] generateSecret() {

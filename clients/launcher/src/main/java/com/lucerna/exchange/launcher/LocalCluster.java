@@ -1,9 +1,9 @@
 package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +65,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the servers that are not running, and waits until every gateway accepts logins. */
     public LocalCluster start() {
-        List<Node> nodes = listNodes();
+        List<Node> nodes = listLocalNodes();
         nodes.forEach(this::startNode);
         waitUntilReady(nodes);
         return this;
@@ -81,12 +81,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the operators of a cluster, and leaves it out of later starts. Its files stay. */
     public void retireGeneration(int generation) {
-        try {
-            Files.writeString(
-                    getRetiredMarker(generation), "While this file exists, 'lucerna cluster' ignores this cluster.\n");
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        DurableFiles.replaceFile(
+                getRetiredMarker(generation),
+                "While this file exists, 'lucerna cluster' ignores this cluster.\n",
+                DurableFiles.Access.PUBLIC);
         Node.listOperators(deployment, generation).forEach(this::killNode);
     }
 
@@ -177,11 +175,22 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<Node> listNodes() {
         return Stream.of(
-                        List.of(Node.REGISTRY),
+                        Node.listRegistryServers(deployment),
                         listOperators(),
                         Node.listGateways(deployment),
                         Node.listArchives(deployment))
                 .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Returns the servers whose keys belong in this directory: all of them, unless each host generates its own. */
+    public List<Node> listLocalNodes() {
+        boolean isAdministrator = Files.exists(deployment.getKeyDirectory(Deployment.ADMINISTRATOR_NAME));
+        return listNodes().stream()
+                .filter(node -> Files.exists(deployment.getTlsKeyFile(node.getName()))
+                        || (isAdministrator
+                                && !Files.exists(
+                                        deployment.getKeys(node.getName()).getPublicKeysFile())))
                 .toList();
     }
 

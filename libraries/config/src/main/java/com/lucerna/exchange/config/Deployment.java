@@ -153,20 +153,24 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
 
     /** Returns the directory with everything secret that one server, or the administrator, needs. */
     public Path getKeyDirectory(String nodeName) {
-        return directory.resolve("keys").resolve(nodeName);
+        return getKeys(nodeName).path();
+    }
+
+    public KeyDirectory getKeys(String nodeName) {
+        return KeyDirectory.resolveDirectory(directory, nodeName);
     }
 
     public Path getCertificateFile(String nodeName) {
-        return getKeyDirectory(nodeName).resolve("tls-certificate.pem");
+        return getKeys(nodeName).getCertificateFile();
     }
 
     public Path getTlsKeyFile(String nodeName) {
-        return getKeyDirectory(nodeName).resolve("tls-key.pem");
+        return getKeys(nodeName).getTlsKeyFile();
     }
 
     /** Returns the {@link SecretFiles} file with the 32-byte Ed25519 seed of an operator or the administrator. */
     public Path getSigningKeyFile(String nodeName) {
-        return getKeyDirectory(nodeName).resolve("signing.key");
+        return getKeys(nodeName).getSigningKeyFile();
     }
 
     /** Returns a gateway's or the administrator's copy of the {@link SecretFiles} file that API keys derive from. */

@@ -62,7 +62,7 @@ public final class MasterSecrets {
         return nodeNames;
     }
 
-    private static Path getPreviousFile(Deployment deployment, String nodeName) {
+    public static Path getPreviousFile(Deployment deployment, String nodeName) {
         return deployment.getKeyDirectory(nodeName).resolve("api-master-previous.key");
     }
 }

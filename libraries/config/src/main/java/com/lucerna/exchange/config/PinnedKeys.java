@@ -17,6 +17,7 @@ import java.util.Optional;
  */
 public record PinnedKeys(Path directory) {
     public static final String DIRECTORY_NAME = "pinned-keys";
+    public static final String NAME_PATTERN = "(operator|registry)-[0-9]+-[0-9]+";
 
     public static PinnedKeys fromDeployment(Deployment deployment) {
         return new PinnedKeys(deployment.directory().resolve(DIRECTORY_NAME));
@@ -26,8 +27,15 @@ public record PinnedKeys(Path directory) {
         return Base64.getEncoder().encodeToString(key.getEncoded());
     }
 
-    public void pinKey(String commonName, String encodedKey) {
-        DurableFiles.replaceFile(directory.resolve(commonName), encodedKey + "\n", DurableFiles.Access.PUBLIC);
+    /** Pins the key of {@code certificate} if its subject is an operator, the registry or the mirror. */
+    public void updatePin(X509Certificate certificate) {
+        String commonName = certificate.getSubjectX500Principal().getName().substring("CN=".length());
+        if (commonName.matches(NAME_PATTERN)) {
+            DurableFiles.replaceFile(
+                    directory.resolve(commonName),
+                    encodeKey(certificate.getPublicKey()) + "\n",
+                    DurableFiles.Access.PUBLIC);
+        }
     }
 
     public Optional<String> findKey(String commonName) {

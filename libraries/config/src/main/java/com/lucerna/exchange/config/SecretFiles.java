@@ -3,6 +3,11 @@ package com.lucerna.exchange.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import java.util.HexFormat;
 
 /** Files that only their owner may read. A secret file holds {@code lucerna-secret-v1:} and hexadecimal digits. */
@@ -49,5 +54,11 @@ public final class SecretFiles {
             throw new UserInputException(file + " is not a key file: expected " + PREFIX + " and hexadecimal digits");
         }
         return HexFormat.of().parseHex(text.substring(PREFIX.length()));
+    }
+
+    /** Parses an elliptic-curve key in PKCS #8 and PEM encoding. */
+    public static PrivateKey parsePrivateKey(String text) throws GeneralSecurityException {
+        byte[] encodedKey = Base64.getMimeDecoder().decode(text.replaceAll("-----[A-Z ]+-----", ""));
+        return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encodedKey));
     }
 }

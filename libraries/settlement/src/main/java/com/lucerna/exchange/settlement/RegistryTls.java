@@ -2,18 +2,16 @@ package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -54,14 +52,12 @@ public final class RegistryTls {
 
     private static KeyManager[] loadKeyManagers(Path certificateFile, Path keyFile) {
         try {
-            byte[] key =
-                    Base64.getMimeDecoder().decode(Files.readString(keyFile).replaceAll("-----[A-Z ]+-----", ""));
+
             KeyStore store = createStore();
             store.setKeyEntry(
-                    "client",
-                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)),
-                    NO_PASSWORD,
-                    new Certificate[] {readCertificate(certificateFile)});
+                    "client", SecretFiles.parsePrivateKey(Files.readString(keyFile)), NO_PASSWORD, new Certificate[] {
+                        readCertificate(certificateFile)
+                    });
             var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keyManagers.init(store, NO_PASSWORD);
             return keyManagers.getKeyManagers();

@@ -57,6 +57,7 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 createJsonResponse(
                         HttpResponseStatus.NOT_FOUND, "{\"error\":\"the paths are /health, /status and /metrics\"}");
         };
+        response.headers().set(TelemetryServer.TIME_HEADER, System.currentTimeMillis());
         context.write(response);
     }
 

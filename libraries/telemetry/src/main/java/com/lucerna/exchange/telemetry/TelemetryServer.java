@@ -17,6 +17,9 @@ import java.util.function.Supplier;
 
 /** Serves {@code /metrics}, {@code /health} and {@code /status} over unauthenticated, read-only HTTP. */
 public final class TelemetryServer implements AutoCloseable {
+    /** The header with the server's Unix time in milliseconds, which every response has. */
+    public static final String TIME_HEADER = "lucerna-time-ms";
+
     /** Under the 256 file descriptors that a server's other ports leave free. */
     static final int MAX_CONNECTIONS = 200;
 

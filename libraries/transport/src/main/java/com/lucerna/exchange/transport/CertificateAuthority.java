@@ -2,6 +2,7 @@ package com.lucerna.exchange.transport;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.UserInputException;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -13,18 +14,19 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.X509EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -64,21 +66,56 @@ public record CertificateAuthority(PemCertificate root) {
     public static CertificateAuthority generate() {
         try {
             KeyPair keyPair = generateKeyPair();
-            X509v3CertificateBuilder builder = createBuilder(SUBJECT, keyPair)
+            X509v3CertificateBuilder builder = createBuilder(SUBJECT, keyPair.getPublic())
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
-            return new CertificateAuthority(sign(builder, keyPair, keyPair.getPrivate()));
+            return new CertificateAuthority(
+                    new PemCertificate(signCertificate(builder, keyPair.getPrivate()), formatPrivateKey(keyPair)));
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot generate a certificate authority", e);
         }
     }
 
-    /** Issues a certificate. {@code hosts} are the names and addresses under which HTTPS clients reach its holder. */
+    /** A TLS key: the base64 of its X.509 public part, and its private part in PEM encoding. */
+    public record TlsKey(String publicKey, String privateKey) {
+        public static TlsKey generateKey() {
+            try {
+                KeyPair keyPair = generateKeyPair();
+                return new TlsKey(PinnedKeys.encodeKey(keyPair.getPublic()), formatPrivateKey(keyPair));
+            } catch (GeneralSecurityException | IOException e) {
+                throw new IllegalStateException("cannot generate a TLS key", e);
+            }
+        }
+
+        public static PublicKey decodePublicKey(String publicKey) {
+            try {
+                return KeyFactory.getInstance("EC")
+                        .generatePublic(
+                                new X509EncodedKeySpec(Base64.getDecoder().decode(publicKey)));
+            } catch (GeneralSecurityException | IllegalArgumentException e) {
+                throw new IllegalArgumentException("the TLS key is not the base64 of an elliptic-curve public key", e);
+            }
+        }
+
+        /** Leaves out the private part, so that it cannot reach a log. */
+        @Override
+        public String toString() {
+            return publicKey;
+        }
+    }
+
+    /** Issues a certificate for a new key. */
     public PemCertificate issueCertificate(PeerIdentity identity, List<String> hosts) {
+        TlsKey key = TlsKey.generateKey();
+        return new PemCertificate(certifyKey(identity, hosts, key.publicKey()), key.privateKey());
+    }
+
+    /** Returns a certificate. {@code hosts} are the names and addresses under which HTTPS clients reach its holder. */
+    public String certifyKey(PeerIdentity identity, List<String> hosts, String publicKey) {
         try {
-            KeyPair keyPair = generateKeyPair();
             var rootCertificate = (X509CertificateHolder) parsePem(root.certificate());
-            X509v3CertificateBuilder builder = createBuilder(CertificateSubjects.createSubject(identity), keyPair)
+            X509v3CertificateBuilder builder = createBuilder(
+                            CertificateSubjects.createSubject(identity), TlsKey.decodePublicKey(publicKey))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {
@@ -96,7 +133,7 @@ public record CertificateAuthority(PemCertificate root) {
                         .toArray(GeneralName[]::new);
                 builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
             }
-            return sign(builder, keyPair, parsePrivateKey());
+            return signCertificate(builder, root.parsePrivateKey());
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue a certificate for " + identity, e);
         }
@@ -135,7 +172,7 @@ public record CertificateAuthority(PemCertificate root) {
                 }
                 builder.addCRL(previousList);
             }
-            String text = formatPem(rootCertificate) + formatPem(builder.build(createSigner(parsePrivateKey())));
+            String text = formatPem(rootCertificate) + formatPem(builder.build(createSigner(root.parsePrivateKey())));
             return new CertificateAuthority(new PemCertificate(text, root.privateKey()));
         } catch (GeneralSecurityException | IOException | OperatorCreationException | ClassCastException e) {
             throw new UserInputException("cannot revoke the certificate: " + e.getMessage(), e);
@@ -162,7 +199,7 @@ public record CertificateAuthority(PemCertificate root) {
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder createBuilder(X500Principal subject, KeyPair keyPair)
+    private static X509v3CertificateBuilder createBuilder(X500Principal subject, PublicKey publicKey)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
@@ -171,26 +208,24 @@ public record CertificateAuthority(PemCertificate root) {
                         Date.from(now.minus(BACKDATING)),
                         Date.from(now.plus(VALIDITY)),
                         subject,
-                        keyPair.getPublic())
+                        publicKey)
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,
-                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keyPair.getPublic()));
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
     }
 
-    private static PemCertificate sign(X509v3CertificateBuilder builder, KeyPair keyPair, PrivateKey issuerKey)
+    private static String signCertificate(X509v3CertificateBuilder builder, PrivateKey issuerKey)
             throws IOException, OperatorCreationException {
-        X509CertificateHolder certificate = builder.build(createSigner(issuerKey));
-        return new PemCertificate(formatPem(certificate), formatPem(new JcaPKCS8Generator(keyPair.getPrivate(), null)));
+        return formatPem(builder.build(createSigner(issuerKey)));
+    }
+
+    private static String formatPrivateKey(KeyPair keyPair) throws IOException {
+        return formatPem(new JcaPKCS8Generator(keyPair.getPrivate(), null));
     }
 
     private static ContentSigner createSigner(PrivateKey key) throws OperatorCreationException {
         return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
-    }
-
-    private PrivateKey parsePrivateKey() throws GeneralSecurityException, IOException {
-        var keyInfo = (PrivateKeyInfo) parsePem(root.privateKey());
-        return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keyInfo.getEncoded()));
     }
 
     private static String formatPem(Object object) throws IOException {

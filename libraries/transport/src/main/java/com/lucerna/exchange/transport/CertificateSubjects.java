@@ -14,8 +14,7 @@ final class CertificateSubjects {
     private CertificateSubjects() {}
 
     static X500Principal createSubject(PeerIdentity identity) {
-        return new X500Principal("CN=" + identity.role().name().toLowerCase(Locale.ROOT) + "-" + identity.generation()
-                + "-" + identity.id());
+        return new X500Principal("CN=" + identity.formatCommonName());
     }
 
     static PeerIdentity parseSubject(X500Principal subject) throws SSLException {

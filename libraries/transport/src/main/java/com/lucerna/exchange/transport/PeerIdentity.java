@@ -1,5 +1,7 @@
 package com.lucerna.exchange.transport;
 
+import java.util.Locale;
+
 /**
  * The subject of a certificate.
  *
@@ -9,6 +11,11 @@ package com.lucerna.exchange.transport;
 public record PeerIdentity(Role role, int generation, int id) {
     /** The peer of a {@link LinkKind#CLIENT} link, as the gateway sees it. */
     public static final PeerIdentity ANONYMOUS = new PeerIdentity(Role.CLIENT, 0, 0);
+
+    /** Returns {@code <role>-<generation>-<id>}, the common name in this identity's certificate. */
+    public String formatCommonName() {
+        return role.name().toLowerCase(Locale.ROOT) + "-" + generation + "-" + id;
+    }
 
     /** What the holder of a certificate may do. */
     public enum Role {

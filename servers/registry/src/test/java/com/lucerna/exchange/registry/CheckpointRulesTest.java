@@ -15,12 +15,10 @@ import static com.lucerna.exchange.registry.RegistryFixture.registerWithdrawal;
 import static com.lucerna.exchange.registry.RegistryFixture.signStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
-import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
@@ -214,10 +212,7 @@ class CheckpointRulesTest {
     }
 
     private void postApprovals(SignedAnnouncement signed, int generation, int... memberIds) {
-        for (int memberId : memberIds) {
-            registry.postApproval(SignedApproval.signApproval(
-                    Approval.fromAnnouncement(signed.announcement()), memberId, createKey(generation, memberId)));
-        }
+        RegistryFixture.createApprovals(signed, generation, memberIds).forEach(registry::postApproval);
     }
 
     private void postCheckpoint(Checkpoint body, List<MemberSignature> signatures) {

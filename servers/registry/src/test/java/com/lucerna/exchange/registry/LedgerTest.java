@@ -112,6 +112,7 @@ class LedgerTest {
         fundVault(registry);
         WithdrawalProof first = registerWithdrawal(registry, 1, 1, 100);
         WithdrawalProof second = registerWithdrawal(registry, 1, 2, 150);
+        RegistryFixture.createApprovals(createAnnouncement(1, 2, 3), 1, 0, 1).forEach(registry::postApproval);
         registry.postAnnouncement(createAnnouncement(1, 2, 3));
         WithdrawalProof afterHandoff = registerWithdrawal(registry, 2, 3, 150);
         WithdrawalProof last = registerWithdrawal(registry, 2, 4, 170);

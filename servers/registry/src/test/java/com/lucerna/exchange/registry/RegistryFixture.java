@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.checkpoint.Abort;
 import com.lucerna.exchange.checkpoint.AbortCertificate;
 import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.MemberSignature;
 import com.lucerna.exchange.checkpoint.Signable;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
@@ -138,5 +140,12 @@ final class RegistryFixture {
             stored.close();
             throw e;
         }
+    }
+
+    static List<SignedApproval> createApprovals(SignedAnnouncement signed, int generation, int... memberIds) {
+        return IntStream.of(memberIds)
+                .mapToObj(id -> SignedApproval.signApproval(
+                        Approval.fromAnnouncement(signed.announcement()), id, createKey(generation, id)))
+                .toList();
     }
 }

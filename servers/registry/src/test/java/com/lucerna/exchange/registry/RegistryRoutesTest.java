@@ -77,6 +77,9 @@ class RegistryRoutesTest {
                 "POST",
                 "/v1/checkpoints",
                 toJson(createSubmission(1, 1, new WithdrawalLeaf(3, 1), new WithdrawalLeaf(7, 9))));
+        RegistryFixture.createApprovals(createAnnouncement(1, 2, 5), 1, 0, 1)
+                .forEach(approval ->
+                        sendRequest("POST", "/v1/approvals", RegistryJson.MAPPER.writeValueAsString(approval)));
         sendRequest("POST", "/v1/announcements", toJson(createAnnouncement(1, 2, 5)));
         sendRequest("POST", "/v1/aborts", toJson(createAbort(1, 1, 0, 1)));
         assertThat(sendRequest("POST", "/v1/claims", sendRequest("GET", "/v1/proofs/7", "")))

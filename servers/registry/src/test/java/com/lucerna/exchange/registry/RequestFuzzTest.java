@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
@@ -55,6 +56,9 @@ class RequestFuzzTest {
     @Test
     void mutatedAnnouncementsAndAbortsNameNoOtherCluster() throws IOException {
         SignedAnnouncement signed = RegistryFixture.createAnnouncement(1, 2, 5);
+        for (SignedApproval approval : RegistryFixture.createApprovals(signed, 1, 0, 1)) {
+            postMutants("approvals", approval);
+        }
         postMutants("announcements", signed);
         postMutants("aborts", RegistryFixture.createAbort(1, 1, 0, 1));
 

@@ -74,8 +74,10 @@ public record Testbed(
         if (needsProcesses && access == Access.REMOTE) {
             return Optional.of("the servers are not processes of this machine");
         }
-        if (action instanceof Event.OldClusterCheckpoint && access == Access.REMOTE) { return Optional.of("it needs the operators' signing keys"); }
-if (action instanceof Event.Fault fault && fault.kind() == FaultKind.ISOLATE && network == null) {
+        if (action instanceof Event.OldClusterCheckpoint && access == Access.REMOTE) {
+            return Optional.of("it needs the operators' signing keys");
+        }
+        if (action instanceof Event.Fault fault && fault.kind() == FaultKind.ISOLATE && network == null) {
             return Optional.of("it needs a cluster that the run starts");
         }
         if (action instanceof Event.Fault fault && fault.kind() == FaultKind.SLOW_DISK && !DiskThrottle.isSupported()) {

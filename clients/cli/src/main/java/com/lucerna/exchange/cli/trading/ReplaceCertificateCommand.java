@@ -2,9 +2,12 @@ package com.lucerna.exchange.cli.trading;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.transport.CertificateAuthority;
 import com.lucerna.exchange.transport.PemCertificate;
+import java.nio.file.Files;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,6 +26,11 @@ final class ReplaceCertificateCommand implements Runnable {
     @Override
     public void run() {
         Deployment deployment = deploymentOption.loadDeployment();
+        if (!Files.exists(deployment.getTlsKeyFile(nodeName))) {
+            throw new UserInputException(
+                    deployment.getTlsKeyFile(nodeName)
+                            + " does not exist; for a server that holds its own keys, use 'lucerna host keygen' and 'lucerna bundle'");
+        }
         String certificate = PemCertificate.readText(deployment.getCertificateFile(nodeName));
         CertificateAuthority authority = CertificateAuthority.load(deployment).revokeCertificate(certificate);
         PemCertificate replacement = authority.reissueCertificate(certificate);
@@ -31,6 +39,7 @@ final class ReplaceCertificateCommand implements Runnable {
                 deployment.getAuthorityCertificateFile(), authority.root().certificate());
         SecretFiles.replacePrivateFile(deployment.getTlsKeyFile(nodeName), replacement.privateKey());
         SecretFiles.replacePublicFile(deployment.getCertificateFile(nodeName), replacement.certificate());
+        PinnedKeys.fromDeployment(deployment).updatePin(PemCertificate.parseCertificate(replacement.certificate()));
         System.out.println("replaced the certificate of " + nodeName
                 + "; restart that node, then all other servers: each reads ca.pem at its start");
     }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
+import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -74,7 +75,9 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
-            for (Node gateway : Node.listGateways(cluster.getDeployment())) {
+            for (Node gateway : cluster.listLocalNodes().stream()
+                    .filter(node -> node.kind() == Node.Kind.GATEWAY)
+                    .toList()) {
                 cluster.stopNodes(List.of(gateway));
                 cluster.startNode(gateway);
                 cluster.waitUntilReady(List.of(gateway));
@@ -88,13 +91,17 @@ public final class ClusterCommand implements Subcommand {
         @Mixin
         private final DeploymentOption deploymentOption = new DeploymentOption();
 
+        @Mixin
+        private final PublicKeysOption publicKeys = new PublicKeysOption();
+
         @Option(names = "--host", paramLabel = "HOST", description = "Default: ${DEFAULT-VALUE}.")
         private String host = DeploymentPlan.LOOPBACK;
 
         @Override
         public void run() {
             Deployment deployment = deploymentOption.loadDeployment();
-            int archiveId = DeploymentBuilder.addArchive(deployment, host);
+            int archiveId = DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
+            publicKeys.publishBundles(deployment);
             System.out.println("Created " + deployment.getArchiveFile(archiveId)
                     + ". Operators and gateways read it when they start.");
         }

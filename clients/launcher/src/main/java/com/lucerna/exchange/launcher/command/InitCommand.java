@@ -3,8 +3,10 @@ package com.lucerna.exchange.launcher.command;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentBuilder;
 import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +44,15 @@ public final class InitCommand implements Subcommand, Runnable {
                     "One host for each archive of the history; none without a value. Default: the registry's host.")
     private @Nullable List<String> archiveHosts;
 
+    @Mixin
+    private final PublicKeysOption publicKeys = new PublicKeysOption();
+
+    @Option(
+            names = "--registry-mirror",
+            paramLabel = "HOST",
+            description = "Keeps the second copy of the registry's data. Required with --public-keys.")
+    private @Nullable String mirrorHost;
+
     @Option(names = "--shards", paramLabel = "COUNT", description = "The client threads of each gateway.")
     private int shardCount = 1;
 
@@ -78,9 +89,16 @@ public final class InitCommand implements Subcommand, Runnable {
                 TimeUnit.SECONDS.toMillis(epochLengthSeconds),
                 electionTimeoutMs,
                 hasFaucet);
-        Deployment deployment = DeploymentBuilder.createDeployment(directory, plan);
-        Objects.requireNonNullElse(archiveHosts, List.of(registryHost))
-                .forEach(host -> DeploymentBuilder.addArchive(deployment, host));
+        if (publicKeys.isPresent() && (mirrorHost == null || mirrorHost.equals(registryHost))) {
+            throw new UserInputException("--public-keys needs --registry-mirror, on another host than the registry");
+        }
+        Deployment deployment = DeploymentBuilder.createDeployment(
+                directory,
+                plan,
+                mirrorHost,
+                Objects.requireNonNullElse(archiveHosts, List.of(registryHost)),
+                publicKeys.createProvisioner());
         System.out.println("Created exchange " + deployment.exchange().exchangeId() + " in " + deployment.directory());
+        publicKeys.publishBundles(deployment);
     }
 }

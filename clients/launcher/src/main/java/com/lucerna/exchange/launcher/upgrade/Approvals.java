@@ -1,30 +1,42 @@
 package com.lucerna.exchange.launcher.upgrade;
 
-import com.lucerna.exchange.config.ClusterConfig;
-import java.nio.file.Files;
-import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.Approval;
-import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.checkpoint.SignedApproval;
+import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.Node;
-import java.util.List;
+import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.settlement.Registry;
+import java.nio.file.Files;
+import java.util.List;
+
 /** Approves a new cluster at the registry, with the signing keys of active operators that are in this deployment directory. */
 record Approvals(Deployment deployment, Registry registry) {
-static long getNextAnnouncementId(ClusterHistory history) {
-return 1 + history.records().stream().mapToLong(record -> record.announcement().id()).max().orElse(0);
-}
+    static long getNextAnnouncementId(ClusterHistory history) {
+        return 1
+                + history.records().stream()
+                        .mapToLong(record -> record.announcement().id())
+                        .max()
+                        .orElse(0);
+    }
 
-/** Returns no operator on the administrator's machine if the operators hold their own keys. */
-List<Node> listLocalApprovers(ClusterConfig candidate) {
-return Node.listOperators(deployment, candidate.sourceGeneration()).stream().filter(node -> Files.exists(deployment.getSigningKeyFile(node.getName()))).toList();
-}
+    /** Returns no operator on the administrator's machine if the operators hold their own keys. */
+    List<Node> listLocalApprovers(ClusterConfig candidate) {
+        return Node.listOperators(deployment, candidate.sourceGeneration()).stream()
+                .filter(node -> Files.exists(deployment.getSigningKeyFile(node.getName())))
+                .toList();
+    }
 
-void postApprovals(ClusterConfig candidate, long announcementId) {
-var approval = new Approval(deployment.exchange().exchangeId(), announcementId, DeploymentIdentities.describeCluster(candidate), candidate.rulesVersion());
-for (Node node : listLocalApprovers(candidate)) {
-registry.postApproval(SignedApproval.signApproval(approval, node.id(), DeploymentIdentities.loadSigningKey(deployment, node.getName())));
-}
-}
+    void postApprovals(ClusterConfig candidate, long announcementId) {
+        var approval = new Approval(
+                deployment.exchange().exchangeId(),
+                announcementId,
+                DeploymentIdentities.describeCluster(candidate),
+                candidate.rulesVersion());
+        for (Node node : listLocalApprovers(candidate)) {
+            registry.postApproval(SignedApproval.signApproval(
+                    approval, node.id(), DeploymentIdentities.loadSigningKey(deployment, node.getName())));
+        }
+    }
 }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
@@ -73,6 +74,10 @@ public final class Upgrade {
 
     /** Writes the configuration, keys and empty logs of a cluster that will take over from the active one. */
     public ClusterConfig createCandidate(List<String> hosts, int rulesVersion) {
+        return createCandidate(hosts, rulesVersion, Provisioner.createProvisioner(null));
+    }
+
+    ClusterConfig createCandidate(List<String> hosts, int rulesVersion, Provisioner provisioner) {
         int activeGeneration = findActiveGeneration();
         int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
         if (Math.abs(rulesVersion - activeRulesVersion) > 1) {
@@ -80,7 +85,7 @@ public final class Upgrade {
                     "rulesVersion=" + rulesVersion + " is more than one step from the active rulesVersion="
                             + activeRulesVersion + "; upgrade one release at a time");
         }
-        return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion);
+        return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
     }
 
     /** Creates a cluster on this machine under this release's rules, starts it, and returns its generation. */
@@ -113,7 +118,7 @@ public final class Upgrade {
      */
     public long announce(int generation, long handoffEpoch) {
         ClusterConfig candidate = deployment.loadCluster(generation);
-        
+
         var announcement = new Announcement(
                 deployment.exchange().exchangeId(),
                 Approvals.getNextAnnouncementId(readHistory()),
@@ -123,7 +128,7 @@ public final class Upgrade {
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
             approveWithLocalKeys(candidate, announcement.id());
-registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key));
+            registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key));
         } catch (RegistryException e) {
             throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
         }
@@ -166,16 +171,35 @@ registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key)
                 + getStatus(generation).describe());
     }
 
-    private void approveWithLocalKeys(ClusterConfig candidate, long announcementId) {
-try {
-new Approvals(deployment, registry).postApprovals(candidate, announcementId);
-} catch (RegistryRefusalException e) {
-// The registry of release 0.1.0 has no route for approvals, and requires none.
-if (e.getCode() != RefusalCode.NOT_FOUND) { throw e; }
-}
-}
+    /** On an active operator's host, approves the next announcement for {@code candidate}, and returns its id. */
+    long approveCandidate(ClusterConfig candidate) {
+        var approvals = new Approvals(deployment, registry);
+        if (candidate.sourceGeneration() == 0
+                || approvals.listLocalApprovers(candidate).isEmpty()) {
+            throw new UserInputException(deployment.directory()
+                    + " holds no signing key of the cluster that generation=" + candidate.generation() + " replaces");
+        }
+        long announcementId = Approvals.getNextAnnouncementId(readHistory());
+        try {
+            approvals.postApprovals(candidate, announcementId);
+        } catch (RegistryException e) {
+            throw new UserInputException("the registry did not accept the approval: " + e.getMessage(), e);
+        }
+        return announcementId;
+    }
 
-private static boolean isPendingBefore(UpgradeStatus status, long handoffEpoch) {
+    private void approveWithLocalKeys(ClusterConfig candidate, long announcementId) {
+        try {
+            new Approvals(deployment, registry).postApprovals(candidate, announcementId);
+        } catch (RegistryRefusalException e) {
+            // The registry of release 0.1.0 has no route for approvals, and requires none.
+            if (e.getCode() != RefusalCode.NOT_FOUND) {
+                throw e;
+            }
+        }
+    }
+
+    private static boolean isPendingBefore(UpgradeStatus status, long handoffEpoch) {
         return status.stage() == UpgradeStatus.Stage.ANNOUNCED
                 && status.handoffEpoch() == handoffEpoch
                 && status.epoch() < handoffEpoch;

@@ -1,18 +1,25 @@
 package com.lucerna.exchange.launcher.upgrade;
 
 import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.provision.Bundle;
+import com.lucerna.exchange.launcher.provision.BundleInstaller;
+import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code lucerna upgrade}. */
@@ -60,19 +67,23 @@ public final class UpgradeCommand implements Subcommand {
                             paramLabel = "HOST",
                             description = "Only write the files for operators on these hosts.")
                     @Nullable
-                    List<String> hosts)
+                    List<String> hosts,
+            @Mixin PublicKeysOption publicKeys)
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment);
         var upgrade = new Upgrade(cluster);
+        if (hosts == null && publicKeys.isPresent()) {
+            throw new UserInputException("--public-keys needs --hosts");
+        }
         if (hosts == null) {
             int generation = upgrade.startCandidate(
                     build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
             System.out.println("Started generation " + generation + ". Follow it with 'lucerna upgrade status'.");
         } else {
-            int generation =
-                    upgrade.createCandidate(hosts, build.getRulesVersion()).generation();
-            System.out.println("Created generation " + generation + ". Copy its files to the hosts, and on each run"
-                    + " 'lucerna operator --generation " + generation + " --id N'.");
+            int generation = upgrade.createCandidate(hosts, build.getRulesVersion(), publicKeys.createProvisioner())
+                    .generation();
+            System.out.println("Created generation " + generation + ", and started none of its operators.");
+            publicKeys.publishBundles(cluster.getDeployment());
         }
     }
 
@@ -85,6 +96,28 @@ public final class UpgradeCommand implements Subcommand {
         var upgrade = new Upgrade(attachCluster(deployment));
         UpgradeStatus status = upgrade.getStatus(generation == null ? upgrade.findCandidateGeneration() : generation);
         System.out.println(isJson ? JsonMapper.shared().writeValueAsString(status) : status.describe());
+    }
+
+    @Command(
+            name = "approve",
+            description = "On an active operator's host: consent to the next announcement of a new cluster.")
+    void approveCandidate(
+            @Mixin DeploymentOption deployment,
+            @Option(
+                            names = "--fingerprint",
+                            required = true,
+                            paramLabel = "HEX",
+                            description = "As the new operators report it. Do not take it from the administrator.")
+                    String fingerprint,
+            @Parameters(paramLabel = "BUNDLE", description = "The bundle of any new operator.") Path bundleFile) {
+        var upgrade = new Upgrade(attachCluster(deployment));
+        ClusterConfig candidate = new BundleInstaller(deployment.getDirectory(), Bundle.readBundle(bundleFile))
+                .installSuccessor(fingerprint);
+        System.out.println("approved announcement_id=" + upgrade.approveCandidate(candidate) + " generation="
+                + candidate.generation() + " rules_version=" + candidate.rulesVersion() + " hosts="
+                + candidate.operators().stream()
+                        .map(ClusterConfig.OperatorConfig::host)
+                        .collect(Collectors.joining(",")));
     }
 
     @Command(name = "announce", description = "Schedule the handoff to the new cluster.")

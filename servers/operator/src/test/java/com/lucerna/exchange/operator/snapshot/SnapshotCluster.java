@@ -1,12 +1,12 @@
 package com.lucerna.exchange.operator.snapshot;
 
-import com.lucerna.exchange.checkpoint.SignedApproval;
-import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
@@ -148,10 +148,11 @@ final class SnapshotCluster implements AutoCloseable {
 
     void announceHandoff(long id, long handoffEpoch) {
         var announcement = new Announcement(EXCHANGE_ID, id, describeCluster(2), 1, handoffEpoch);
-for (int memberId = 0; memberId < 2; memberId++) {
-registry.postApproval(SignedApproval.signApproval(Approval.fromAnnouncement(announcement), memberId, createKey(1, memberId)));
-}
-registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, ADMINISTRATOR_KEY));
+        for (int memberId = 0; memberId < 2; memberId++) {
+            registry.postApproval(SignedApproval.signApproval(
+                    Approval.fromAnnouncement(announcement), memberId, createKey(1, memberId)));
+        }
+        registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, ADMINISTRATOR_KEY));
     }
 
     List<Long> getRegisteredEpochs() {

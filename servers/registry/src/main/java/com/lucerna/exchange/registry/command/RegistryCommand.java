@@ -73,7 +73,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         Logging.enableServerLogs();
         ExchangeConfig.RegistryConfig config = deployment.exchange().registry();
         var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
-        Path markerFile = deployment.getKeyDirectory(Deployment.REGISTRY_NAME).resolve("database-created");
+        Path markerFile = deployment.getKeys(Deployment.REGISTRY_NAME).getDatabaseMarker();
         try (var stored = new StoredRegistry(
                         databaseFile,
                         MirrorLocation.openMirror(deployment),

@@ -1,10 +1,10 @@
 package com.lucerna.exchange.simulator.scenario;
 
-import com.lucerna.exchange.checkpoint.SignedApproval;
-import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.checkpoint.Announcement;
+import com.lucerna.exchange.checkpoint.Approval;
 import com.lucerna.exchange.checkpoint.SignedAnnouncement;
+import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.settlement.ClusterRecord;
@@ -78,9 +78,15 @@ final class Upgrade {
         scheduler.writeTrace(
                 "announcing generation=" + green.getConfig().generation() + " for handoffEpoch=" + handoffEpoch);
         for (int operatorId = 0; operatorId <= blue.getOperators().size() / 2; operatorId++) {
-registry.postApproval(SignedApproval.signApproval(Approval.fromAnnouncement(announcement), operatorId, simulation.environment.identity().getSigningKey(blue.getConfig().generation(), operatorId)));
-}
-registry.postAnnouncement(SignedAnnouncement.signAnnouncement(
+            registry.postApproval(SignedApproval.signApproval(
+                    Approval.fromAnnouncement(announcement),
+                    operatorId,
+                    simulation
+                            .environment
+                            .identity()
+                            .getSigningKey(blue.getConfig().generation(), operatorId)));
+        }
+        registry.postAnnouncement(SignedAnnouncement.signAnnouncement(
                 announcement, simulation.environment.identity().getAdministratorKey()));
     }
 

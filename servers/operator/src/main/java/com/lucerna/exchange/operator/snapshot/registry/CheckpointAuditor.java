@@ -1,117 +1,150 @@
 package com.lucerna.exchange.operator.snapshot.registry;
 
-import java.util.concurrent.TimeUnit;
-import com.lucerna.exchange.checkpoint.Digest;
-import java.util.ArrayList;
-import org.agrona.concurrent.NanoClock;
-import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.telemetry.Metrics;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Compares the registered checkpoints with this operator's own history. It cannot judge an epoch that the operator
  * skipped by loading a snapshot. Only {@link #listAlarms} is thread-safe.
  */
 public final class CheckpointAuditor {
-private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointAuditor.class);
-private static final int MAX_HISTORY_LENGTH = 64;
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointAuditor.class);
+    private static final int MAX_HISTORY_LENGTH = 64;
 
-/** The time that a lagging operator has to reach a registered epoch. */
-private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(10);
+    /** The time that a lagging operator has to reach a registered epoch. */
+    private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(10);
 
-/** One epoch that this operator has executed to its end. {@code computed} is null until its snapshot is saved. */
-private static final class OwnEpoch {
-final long inputPosition;
-final Digest outputHash;
-@Nullable Checkpoint computed;
-boolean isRejected;
+    /** One epoch that this operator has executed to its end. {@code computed} is null until its snapshot is saved. */
+    private static final class OwnEpoch {
+        final long inputPosition;
+        final Digest outputHash;
 
-OwnEpoch(long inputPosition, Digest outputHash) {
-this.inputPosition = inputPosition;
-this.outputHash = outputHash;
-}
+        @Nullable
+        Checkpoint computed;
 
-boolean contradictsCheckpoint(Checkpoint registered) {
-return computed != null ? !computed.equals(registered) : isRejected || inputPosition != registered.inputPosition() || !outputHash.equals(registered.outputHash());
-}
-}
+        boolean isRejected;
 
-private record Registration(Checkpoint checkpoint, long firstSeenNs) {}
+        OwnEpoch(long inputPosition, Digest outputHash) {
+            this.inputPosition = inputPosition;
+            this.outputHash = outputHash;
+        }
 
-private final int generation;
-private final NanoClock clock;
-private final NavigableMap<Long, OwnEpoch> ownEpochs = new TreeMap<>();
-private final NavigableMap<Long, Registration> registrations = new TreeMap<>();
-private long reachedEpoch;
-private long lastRestoreNs;
-private long contradictedEpoch;
-private volatile List<String> alarms = List.of();
+        boolean contradictsCheckpoint(Checkpoint registered) {
+            return computed != null
+                    ? !computed.equals(registered)
+                    : isRejected
+                            || inputPosition != registered.inputPosition()
+                            || !outputHash.equals(registered.outputHash());
+        }
+    }
 
-public CheckpointAuditor(int generation, NanoClock clock, Metrics metrics) {
-this.generation = generation;
-this.clock = clock;
-lastRestoreNs = clock.nanoTime();
-metrics.registerGauge("uncomputed_checkpoint_alarms", "Above 0 if the registry holds a checkpoint that this operator did not compute", () -> alarms.size());
-}
+    private record Registration(Checkpoint checkpoint, long firstSeenNs) {}
 
-public List<String> listAlarms() { return alarms; }
+    private final int generation;
+    private final NanoClock clock;
+    private final NavigableMap<Long, OwnEpoch> ownEpochs = new TreeMap<>();
+    private final NavigableMap<Long, Registration> registrations = new TreeMap<>();
+    private long reachedEpoch;
+    private long lastRestoreNs;
+    private long contradictedEpoch;
+    private volatile List<String> alarms = List.of();
 
-/** Records the end of an epoch that this operator executed or loaded. */
-public void addEpochEnd(ClusterChunk state) {
-reachedEpoch = state.getEndedEpoch();
-ownEpochs.put(reachedEpoch, new OwnEpoch(state.copyState().getPosition(), new Digest(state.getOutputHash())));
-removeOldest(ownEpochs);
-}
+    public CheckpointAuditor(int generation, NanoClock clock, Metrics metrics) {
+        this.generation = generation;
+        this.clock = clock;
+        lastRestoreNs = clock.nanoTime();
+        metrics.registerGauge(
+                "uncomputed_checkpoint_alarms",
+                "Above 0 if the registry holds a checkpoint that this operator did not compute",
+                () -> alarms.size());
+    }
 
-public void addComputedCheckpoint(Checkpoint checkpoint) {
-OwnEpoch own = ownEpochs.get(checkpoint.epoch());
-if (own != null) { own.computed = checkpoint; }
-}
+    public List<String> listAlarms() {
+        return alarms;
+    }
 
-/** Compares both histories. {@code rejectedEpoch} is the last whose state was outvoted or failed its audit, or 0. */
-public void updateAlarms(long rejectedEpoch, boolean isRestoring) {
-if (isRestoring) { lastRestoreNs = clock.nanoTime(); }
-OwnEpoch rejected = ownEpochs.get(rejectedEpoch);
-if (rejected != null) { rejected.isRejected = true; }
-long unreachedEpoch = 0;
-for (Registration registration : registrations.values()) {
-Checkpoint registered = registration.checkpoint();
-OwnEpoch own = ownEpochs.get(registered.epoch());
-if (own != null && own.contradictsCheckpoint(registered)) {
-contradictedEpoch = Math.max(contradictedEpoch, registered.epoch());
-} else if (registered.epoch() > reachedEpoch && registered.generation() == generation && clock.nanoTime() - Math.max(registration.firstSeenNs(), lastRestoreNs) > MAX_LAG_NS) {
-unreachedEpoch = registered.epoch();
-}
-}
-publishAlarms(unreachedEpoch);
-}
+    /** Records the end of an epoch that this operator executed or loaded. */
+    public void addEpochEnd(ClusterChunk state) {
+        reachedEpoch = state.getEndedEpoch();
+        ownEpochs.put(reachedEpoch, new OwnEpoch(state.copyState().getPosition(), new Digest(state.getOutputHash())));
+        removeOldest(ownEpochs);
+    }
 
-void addRegisteredCheckpoint(Checkpoint checkpoint) {
-registrations.putIfAbsent(checkpoint.epoch(), new Registration(checkpoint, clock.nanoTime()));
-removeOldest(registrations);
-}
+    public void addComputedCheckpoint(Checkpoint checkpoint) {
+        OwnEpoch own = ownEpochs.get(checkpoint.epoch());
+        if (own != null) {
+            own.computed = checkpoint;
+        }
+    }
 
-/** Returns the oldest own epoch that is not known to be registered; a checkpoint can arrive after a later one. */
-OptionalLong findFirstUnregisteredEpoch() {
-return ownEpochs.keySet().stream().filter(epoch -> !registrations.containsKey(epoch)).mapToLong(Long::longValue).findFirst();
-}
+    /** Compares both histories. {@code rejectedEpoch} is the last whose state was outvoted or failed its audit, or 0. */
+    public void updateAlarms(long rejectedEpoch, boolean isRestoring) {
+        if (isRestoring) {
+            lastRestoreNs = clock.nanoTime();
+        }
+        OwnEpoch rejected = ownEpochs.get(rejectedEpoch);
+        if (rejected != null) {
+            rejected.isRejected = true;
+        }
+        long unreachedEpoch = 0;
+        for (Registration registration : registrations.values()) {
+            Checkpoint registered = registration.checkpoint();
+            OwnEpoch own = ownEpochs.get(registered.epoch());
+            if (own != null && own.contradictsCheckpoint(registered)) {
+                contradictedEpoch = Math.max(contradictedEpoch, registered.epoch());
+            } else if (registered.epoch() > reachedEpoch
+                    && registered.generation() == generation
+                    && clock.nanoTime() - Math.max(registration.firstSeenNs(), lastRestoreNs) > MAX_LAG_NS) {
+                unreachedEpoch = registered.epoch();
+            }
+        }
+        publishAlarms(unreachedEpoch);
+    }
 
-private void publishAlarms(long unreachedEpoch) {
-List<String> current = new ArrayList<>();
-if (contradictedEpoch != 0) { current.add("CRITICAL: the registered checkpoint of epoch=" + contradictedEpoch + " differs from what this operator computed."); }
-if (unreachedEpoch != 0) { current.add("CRITICAL: a checkpoint is registered for epoch=" + unreachedEpoch + ", which this operator has not reached."); }
-if (!current.equals(alarms)) {
-current.forEach(LOGGER::error);
-alarms = List.copyOf(current);
-}
-}
+    void addRegisteredCheckpoint(Checkpoint checkpoint) {
+        registrations.putIfAbsent(checkpoint.epoch(), new Registration(checkpoint, clock.nanoTime()));
+        removeOldest(registrations);
+    }
 
-private static void removeOldest(NavigableMap<Long, ?> history) {
-if (history.size() > MAX_HISTORY_LENGTH) { history.pollFirstEntry(); }
-}
+    /** Returns the oldest own epoch that is not known to be registered; a checkpoint can arrive after a later one. */
+    OptionalLong findFirstUnregisteredEpoch() {
+        return ownEpochs.keySet().stream()
+                .filter(epoch -> !registrations.containsKey(epoch))
+                .mapToLong(Long::longValue)
+                .findFirst();
+    }
+
+    private void publishAlarms(long unreachedEpoch) {
+        List<String> current = new ArrayList<>();
+        if (contradictedEpoch != 0) {
+            current.add("CRITICAL: the registered checkpoint of epoch=" + contradictedEpoch
+                    + " differs from what this operator computed.");
+        }
+        if (unreachedEpoch != 0) {
+            current.add("CRITICAL: a checkpoint is registered for epoch=" + unreachedEpoch
+                    + ", which this operator has not reached.");
+        }
+        if (!current.equals(alarms)) {
+            current.forEach(LOGGER::error);
+            alarms = List.copyOf(current);
+        }
+    }
+
+    private static void removeOldest(NavigableMap<Long, ?> history) {
+        if (history.size() > MAX_HISTORY_LENGTH) {
+            history.pollFirstEntry();
+        }
+    }
 }

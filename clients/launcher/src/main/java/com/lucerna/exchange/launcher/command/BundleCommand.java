@@ -1,0 +1,57 @@
+package com.lucerna.exchange.launcher.command;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.Subcommand;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.provision.Bundle;
+import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lucerna bundle}. */
+@Command(name = "bundle", description = "Write the hosts' bundles again, after a change of settings, secrets or keys.")
+public final class BundleCommand implements Subcommand, Runnable {
+    @Mixin
+    private final DeploymentOption deploymentOption = new DeploymentOption();
+
+    @Mixin
+    private final PublicKeysOption publicKeys = new PublicKeysOption();
+
+    @Option(
+            names = "--registry-mirror",
+            paramLabel = "HOST",
+            description = "Add the registry's mirror on this host, or move it there.")
+    private @Nullable String mirrorHost;
+
+    @Parameters(
+            paramLabel = "NAME",
+            description = "Servers that have generated a new TLS key. Their earlier certificates are revoked.")
+    private List<String> names = new ArrayList<>();
+
+    @Override
+    public void run() {
+        Deployment deployment = deploymentOption.loadDeployment();
+        if (!Files.exists(deployment.getAuthorityKeyFile())) {
+            throw new UserInputException(
+                    deployment.getAuthorityKeyFile() + " does not exist; only the administrator writes bundles");
+        }
+        if (!publicKeys.isPresent() && (mirrorHost != null || !names.isEmpty())) {
+            throw new UserInputException("a NAME or --registry-mirror needs --public-keys");
+        }
+        DeploymentBuilder.replaceKeys(
+                deployment, names.stream().map(Node::parseName).toList(), publicKeys.createProvisioner());
+        if (mirrorHost != null) {
+            DeploymentBuilder.addMirror(deployment, mirrorHost, publicKeys.createProvisioner());
+        }
+        System.out.println("Wrote the bundles to " + Bundle.writeBundles(deployment));
+    }
+}

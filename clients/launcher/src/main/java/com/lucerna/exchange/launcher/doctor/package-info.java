@@ -1,0 +1,5 @@
+/** The checks of {@code lucerna doctor}. */
+@NullMarked
+package com.lucerna.exchange.launcher.doctor;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,54 @@
+package com.lucerna.exchange.launcher.provision;
+
+import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.KeyDirectory;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+
+/** Generates a server's private keys on its own host. */
+public final class HostKeys {
+    private HostKeys() {}
+
+    /**
+     * Generates a TLS key, unless one still awaits its certificate, and an operator's signing key, unless it has one. An
+     * installed TLS key stays in use until a bundle certifies the new one.
+     */
+    public static PublicKeys generateKeys(Path deploymentDirectory, Node node) {
+        KeyDirectory keys = KeyDirectory.resolveDirectory(deploymentDirectory, node.getName());
+        if (Files.exists(keys.getPendingTlsKeyFile())) {
+            return PublicKeys.readKeys(keys.getPublicKeysFile(), node);
+        }
+        var tlsKey = CertificateAuthority.TlsKey.generateKey();
+        var publicKeys = new PublicKeys(
+                Deployment.FORMAT_VERSION,
+                node.getName(),
+                tlsKey.publicKey(),
+                node.kind() == Node.Kind.OPERATOR ? prepareSigningKey(keys) : "",
+                SealedSecrets.deriveEncryptionKey(tlsKey.privateKey()));
+        TomlFiles.write(keys.getPublicKeysFile(), publicKeys);
+        SecretFiles.createPrivateFile(keys.getPendingTlsKeyFile(), tlsKey.privateKey());
+        return publicKeys;
+    }
+
+    private static String prepareSigningKey(KeyDirectory keys) {
+        if (!Files.exists(keys.getSigningKeyFile())) {
+            DurableFiles.replaceFile(
+                    keys.getNewOperatorMarker(),
+                    "'lucerna host install' creates this operator's first log.\n",
+                    DurableFiles.Access.PUBLIC);
+            SecretFiles.writeSecret(
+                    keys.getSigningKeyFile(),
+                    SigningKey.generateKey(new SecureRandom()).getSeed());
+        }
+        return new SigningKey(SecretFiles.readSecret(keys.getSigningKeyFile()))
+                .getVerifyingKey()
+                .toString();
+    }
+}

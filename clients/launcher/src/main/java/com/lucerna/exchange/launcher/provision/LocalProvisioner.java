@@ -1,0 +1,58 @@
+package com.lucerna.exchange.launcher.provision;
+
+import com.lucerna.exchange.checkpoint.SigningKey;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.Hosts;
+import com.lucerna.exchange.config.KeyDirectory;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Generates every key in the administrator's directory, for an exchange whose operators all run on this machine. */
+final class LocalProvisioner implements Provisioner {
+    private final Map<Node, SigningKey> signingKeys = new HashMap<>();
+
+    @Override
+    public void checkNode(Node node, String host, String registryHost) {
+        if (node.kind() == Node.Kind.OPERATOR && !Hosts.isSingleMachine(registryHost, List.of(host))) {
+            throw new UserInputException(
+                    "an operator on another machine generates its own keys: run 'lucerna host keygen " + node.getName()
+                            + "' on host=" + host + ", and pass --public-keys (docs/deployment.md)");
+        }
+    }
+
+    @Override
+    public String getVerifyingKey(Node operator) {
+        return getSigningKey(operator).getVerifyingKey().toString();
+    }
+
+    @Override
+    public boolean hasFixedPorts() {
+        return false;
+    }
+
+    @Override
+    public void provisionNode(Deployment deployment, Node node, String host) {
+        KeyDirectory keys = deployment.getKeys(node.getName());
+        var tlsKey = CertificateAuthority.TlsKey.generateKey();
+        SecretFiles.createPrivateFile(keys.getTlsKeyFile(), tlsKey.privateKey());
+        NodeFiles.writeCertificate(deployment, node, host, tlsKey.publicKey());
+        NodeFiles.readSharedSecrets(deployment, node.kind())
+                .forEach((fileName, text) ->
+                        SecretFiles.createPrivateFile(keys.path().resolve(fileName), text));
+        if (node.kind() == Node.Kind.OPERATOR) {
+            SecretFiles.writeSecret(
+                    keys.getSigningKeyFile(), getSigningKey(node).getSeed());
+            NodeFiles.createFirstLog(deployment, node, /* isPreallocated= */ true);
+        }
+    }
+
+    private SigningKey getSigningKey(Node operator) {
+        return signingKeys.computeIfAbsent(operator, _ -> SigningKey.generateKey(new SecureRandom()));
+    }
+}

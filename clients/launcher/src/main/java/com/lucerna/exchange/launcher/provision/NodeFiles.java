@@ -1,0 +1,60 @@
+package com.lucerna.exchange.launcher.provision;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.MasterSecrets;
+import com.lucerna.exchange.config.PinnedKeys;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.storage.LogSettings;
+import com.lucerna.exchange.storage.SegmentedLog;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import com.lucerna.exchange.transport.PemCertificate;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The steps of provisioning that one machine and separate hosts share. */
+public final class NodeFiles {
+    private NodeFiles() {}
+
+    /** Returns the administrator's secrets that a server of {@code kind} needs, as paths under {@code holderName}. */
+    public static List<Path> listSharedSecrets(Deployment deployment, Node.Kind kind, String holderName) {
+        return switch (kind) {
+            case GATEWAY ->
+                List.of(
+                        deployment.getMasterSecretFile(holderName),
+                        MasterSecrets.getPreviousFile(deployment, holderName));
+            case REGISTRY -> List.of(DeploymentIdentities.getWalletSecretFile(deployment, holderName));
+            default -> List.of();
+        };
+    }
+
+    /** Returns the text of each of those secrets that exists in the administrator's directory, by file name. */
+    static Map<String, String> readSharedSecrets(Deployment deployment, Node.Kind kind) {
+        Map<String, String> secrets = new TreeMap<>();
+        listSharedSecrets(deployment, kind, Deployment.ADMINISTRATOR_NAME).stream()
+                .filter(Files::exists)
+                .forEach(file -> secrets.put(file.getFileName().toString(), PemCertificate.readText(file)));
+        return secrets;
+    }
+
+    static void writeCertificate(Deployment deployment, Node node, String host, String publicKey) {
+        String certificate =
+                CertificateAuthority.load(deployment).certifyKey(node.getIdentity(), List.of(host), publicKey);
+        DurableFiles.replaceFile(
+                deployment.getCertificateFile(node.getName()), certificate, DurableFiles.Access.PUBLIC);
+        PinnedKeys.fromDeployment(deployment).updatePin(PemCertificate.parseCertificate(certificate));
+    }
+
+    /** Creates the empty log that lets an operator vote in its cluster's first election. */
+    static void createFirstLog(Deployment deployment, Node operator, boolean isPreallocated) {
+        LogSettings settings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
+        SegmentedLog.format(
+                new DirectVolume(deployment.getDataDirectory(operator.getName())),
+                isPreallocated ? settings : settings.removePreallocation());
+    }
+}

@@ -1,0 +1,61 @@
+package com.lucerna.exchange.launcher.provision;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.KeyDirectory;
+import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import com.lucerna.exchange.transport.PemCertificate;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Certifies the public keys that the hosts have generated. A server's earlier certificate is revoked. */
+record RemoteProvisioner(Path publicKeyDirectory) implements Provisioner {
+    @Override
+    public void checkNode(Node node, String host, String registryHost) {
+        readKeys(node);
+    }
+
+    @Override
+    public String getVerifyingKey(Node operator) {
+        return readKeys(operator).signingKey();
+    }
+
+    @Override
+    public boolean hasFixedPorts() {
+        return true;
+    }
+
+    @Override
+    public void provisionNode(Deployment deployment, Node node, String host) {
+        PublicKeys publicKeys = readKeys(node);
+        KeyDirectory keys = deployment.getKeys(node.getName());
+        boolean hasCertificate = Files.exists(keys.getCertificateFile());
+        if (!hasCertificate
+                || !PemCertificate.extractPublicKey(PemCertificate.readText(keys.getCertificateFile()))
+                        .equals(publicKeys.tlsKey())) {
+            if (hasCertificate) {
+                revokeCertificate(deployment, node, keys);
+            }
+            NodeFiles.writeCertificate(deployment, node, host, publicKeys.tlsKey());
+        }
+        TomlFiles.write(keys.getPublicKeysFile(), publicKeys);
+    }
+
+    private static void revokeCertificate(Deployment deployment, Node node, KeyDirectory keys) {
+        CertificateAuthority authority = CertificateAuthority.load(deployment)
+                .revokeCertificate(PemCertificate.readText(keys.getCertificateFile()));
+        DurableFiles.replaceFile(
+                deployment.getAuthorityCertificateFile(), authority.root().certificate(), DurableFiles.Access.PUBLIC);
+        DurableFiles.deleteFile(keys.getTlsKeyFile());
+        if (node.equals(Node.REGISTRY)) {
+            DurableFiles.replaceFile(
+                    keys.getDatabaseMarker(), "This registry replaces one that has run.\n", DurableFiles.Access.PUBLIC);
+        }
+    }
+
+    private PublicKeys readKeys(Node node) {
+        return PublicKeys.readKeys(PublicKeys.getFile(publicKeyDirectory, node), node);
+    }
+}

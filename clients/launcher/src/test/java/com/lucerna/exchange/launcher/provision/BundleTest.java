@@ -1,0 +1,203 @@
+package com.lucerna.exchange.launcher.provision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.MasterSecrets;
+import com.lucerna.exchange.config.TomlFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.transport.CertificateAuthority;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BundleTest {
+    private static final List<String> BLUE_HOSTS = List.of("127.0.1.1", "127.0.1.2", "127.0.1.3");
+    private static final List<String> GREEN_HOSTS = List.of("127.0.2.1", "127.0.2.2", "127.0.2.3");
+
+    @TempDir
+    private Path directory;
+
+    private Provisioner provisioner;
+    private Deployment administrator;
+
+    @BeforeEach
+    void createDeployment() {
+        Stream.of("registry", "registry-mirror", "gateway-0").forEach(name -> generateKeys(name, name));
+        generateClusterKeys(1);
+        provisioner = Provisioner.createProvisioner(directory);
+        administrator = DeploymentBuilder.createDeployment(
+                directory.resolve("administrator"),
+                new DeploymentPlan(BLUE_HOSTS, List.of("127.0.0.4"), "127.0.0.2", 1, 0, 1000, 100, false),
+                "127.0.0.3",
+                List.of(),
+                provisioner);
+    }
+
+    @Test
+    void bundlesRevealNoSecretAndDeliverEachToItsServer() throws IOException {
+        MasterSecrets.startRotation(administrator);
+        installBundle("gateway-0");
+        assertThat(MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0"))
+                .hasSize(2)
+                .containsExactlyElementsOf(MasterSecrets.readSecrets(administrator, Deployment.ADMINISTRATOR_NAME));
+        try (Stream<Path> files = Files.walk(administrator.directory())) {
+            assertThat(files.filter(file -> Files.isRegularFile(file)
+                            && !file.startsWith(administrator.getKeyDirectory(Deployment.ADMINISTRATOR_NAME))))
+                    .contains(administrator.directory().resolve("bundles/registry.bundle"))
+                    .allSatisfy(file -> assertThat(file)
+                            .content()
+                            .doesNotContain(
+                                    "PRIVATE KEY",
+                                    "lucerna-secret",
+                                    HexFormat.of().formatHex("lucerna-secret".getBytes(StandardCharsets.UTF_8))));
+        }
+        MasterSecrets.finishRotation(administrator);
+        installBundle("gateway-0");
+        assertThat(MasterSecrets.readSecrets(loadHost("gateway-0"), "gateway-0"))
+                .hasSize(1);
+        assertThatThrownBy(() ->
+                        new BundleInstaller(directory.resolve("registry"), readBundle("gateway-0")).installServer(null))
+                .hasMessageContaining("certifies no key");
+    }
+
+    @Test
+    void replacedKeyOfAPeerNeedsTheNewFingerprint() {
+        String fingerprint = installBundle("operator-1-0");
+        assertThat(installBundle("registry")).isEqualTo(fingerprint);
+        generateKeys("other-host", "registry");
+        DeploymentBuilder.replaceKeys(administrator, List.of(Node.REGISTRY), provisioner);
+        assertThatThrownBy(() -> installBundle("operator-1-0"))
+                .hasMessageContaining("changes the trusted keys [registry]");
+        assertThat(TrustedKeys.collectForCluster(loadHost("operator-1-0"), 1).computeFingerprint())
+                .isEqualTo(fingerprint);
+
+        String newFingerprint =
+                new BundleInstaller(directory.resolve("other-host"), readBundle("registry")).installServer(null);
+        assertThat(loadHost("other-host").getKeys("registry").getDatabaseMarker())
+                .exists();
+        assertThat(new BundleInstaller(directory.resolve("operator-1-0"), readBundle("operator-1-0"))
+                        .installServer(newFingerprint))
+                .isNotEqualTo(fingerprint);
+    }
+
+    @Test
+    void operatorRefusesAClusterFileWithAnotherKeyInItsName() throws IOException {
+        Path file = administrator.getClusterFile(1);
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(
+                                administrator.loadCluster(1).getOperator(0).publicKey(),
+                                administrator.exchange().adminPublicKey()));
+        assertThatThrownBy(() -> installBundle("operator-1-0")).hasMessageContaining("public_key of node=operator-1-0");
+        assertThat(Deployment.isInitialized(directory.resolve("operator-1-0"))).isFalse();
+    }
+
+    @Test
+    void approvalFailsIfTheNewClusterTrustsAForgedActiveCluster() {
+        installBundle("operator-1-0");
+        addGeneration(2, GREEN_HOSTS);
+        String fingerprint = installBundle("operator-2-0");
+        NodeFiles.writeCertificate(
+                administrator,
+                Node.ofOperator(1, 1),
+                "127.0.1.2",
+                CertificateAuthority.TlsKey.generateKey().publicKey());
+        String forgedFingerprint = installBundle("operator-2-1");
+
+        var approver = new BundleInstaller(directory.resolve("operator-1-0"), readBundle("operator-2-1"));
+        assertThatThrownBy(() -> approver.installSuccessor(forgedFingerprint))
+                .hasMessageContaining("do not have fingerprint");
+        assertThat(loadHost("operator-1-0").listGenerations()).containsExactly(1);
+        assertThat(approver.installSuccessor(fingerprint)).isEqualTo(administrator.loadCluster(2));
+    }
+
+    @Test
+    void reinstallationOnAnEmptyDiskCreatesNoVoter() {
+        installBundle("operator-1-0");
+        Path dataDirectory = loadHost("operator-1-0").getDataDirectory("operator-1-0");
+        assertThat(dataDirectory).isNotEmptyDirectory();
+        IoUtil.delete(dataDirectory.toFile(), false);
+        installBundle("operator-1-0");
+        assertThat(dataDirectory).doesNotExist();
+    }
+
+    @Test
+    void portsStayOnNewHostsAndAlternateOnTheSameHosts() {
+        int peerPort = administrator.loadCluster(1).getOperator(0).peerPort();
+        assertThat(addGeneration(2, GREEN_HOSTS).operators())
+                .extracting(OperatorConfig::peerPort)
+                .containsOnly(peerPort);
+        assertThat(addGeneration(3, GREEN_HOSTS).operators())
+                .extracting(OperatorConfig::peerPort)
+                .containsOnly(peerPort + 20);
+        new LocalCluster(administrator, false).retireGeneration(2);
+        assertThat(addGeneration(4, GREEN_HOSTS).operators())
+                .extracting(OperatorConfig::peerPort)
+                .containsOnly(peerPort);
+    }
+
+    @Test
+    void refusesAMalformedBundle() throws IOException {
+        Path file = Bundle.writeBundles(administrator).resolve("gateway-0.bundle");
+        String text = Files.readString(file);
+        for (String malformed : List.of(
+                "",
+                "null",
+                "{}",
+                text.substring(0, 500),
+                text.replace("ca.pem", "../ca.pem"),
+                text.replace("ca.pem", "keys/gateway-0/tls-key.pem"))) {
+            Files.writeString(file, malformed);
+            assertThatThrownBy(() -> Bundle.readBundle(file))
+                    .isInstanceOf(UserInputException.class)
+                    .hasMessageContaining(file.toString());
+        }
+    }
+
+    private void generateKeys(String hostName, String nodeName) {
+        Node node = Node.parseName(nodeName);
+        TomlFiles.write(PublicKeys.getFile(directory, node), HostKeys.generateKeys(directory.resolve(hostName), node));
+    }
+
+    private void generateClusterKeys(int generation) {
+        IntStream.range(0, 3)
+                .mapToObj(id -> Deployment.getOperatorName(generation, id))
+                .forEach(name -> generateKeys(name, name));
+    }
+
+    private ClusterConfig addGeneration(int generation, List<String> hosts) {
+        generateClusterKeys(generation);
+        return DeploymentBuilder.addGeneration(administrator, hosts, generation - 1, RulesVersion.CURRENT, provisioner);
+    }
+
+    private Bundle readBundle(String nodeName) {
+        return Bundle.readBundle(Bundle.writeBundles(administrator).resolve(nodeName + ".bundle"));
+    }
+
+    private String installBundle(String nodeName) {
+        return new BundleInstaller(directory.resolve(nodeName), readBundle(nodeName)).installServer(null);
+    }
+
+    private Deployment loadHost(String hostName) {
+        return Deployment.load(directory.resolve(hostName));
+    }
+}

@@ -1,0 +1,76 @@
+package com.lucerna.exchange.system.release;
+
+import static com.lucerna.exchange.config.Deployment.ADMINISTRATOR_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.system.cluster.SeparateHosts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves an exchange that the last release created to keys that its operators hold, by the steps of CHANGELOG.md. */
+final class KeyCustodyUpgradeTest {
+    @Test
+    void administratorKeepsNoValidOperatorKey(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException {
+        Build release = Build.buildRelease();
+        try (var hosts = new SeparateHosts(directory)) {
+            Path administratorDirectory = hosts.getDirectory(ADMINISTRATOR_NAME);
+            release.runCommand(
+                    administratorDirectory,
+                    "init --base-port 0 --epoch-s 2 --election-timeout-ms 300 --gateways 127.0.0.1");
+            Files.createDirectories(hosts.getDirectory("registry"));
+            Build.runProcess(List.of(
+                    "env",
+                    "-C",
+                    administratorDirectory.toString(),
+                    "cp",
+                    "-a",
+                    "--parents",
+                    "lucerna.toml",
+                    "cluster-1.toml",
+                    "ca.pem",
+                    "keys/registry",
+                    hosts.getDirectory("registry").toString()));
+            LocalCluster released = hosts.getCluster(ADMINISTRATOR_NAME);
+            for (Node node : released.listNodes()) {
+                LocalCluster host = node.equals(Node.REGISTRY) ? hosts.getCluster("registry") : released;
+                host.setLauncher(node, release.launcher());
+                host.startNode(node);
+            }
+            hosts.startServers("registry");
+            released.waitUntilReady(List.of(Node.ofGateway(0)));
+            hosts.runCommand(ADMINISTRATOR_NAME, 0, "wallet --account 2 --fund 100");
+
+            hosts.runCommand(
+                    ADMINISTRATOR_NAME,
+                    0,
+                    "bundle registry --registry-mirror 127.0.0.3" + hosts.generateKeys("registry", "registry-mirror"));
+            hosts.runCommand("registry-mirror", 0, "host install " + hosts.getBundle("registry-mirror"));
+            hosts.runCommand(
+                    "registry",
+                    0,
+                    "host install " + hosts.getBundle("registry") + " --fingerprint "
+                            + hosts.readFingerprint("registry-mirror", 1));
+            hosts.getCluster("registry").killNode(Node.REGISTRY);
+            hosts.getCluster("registry").setLauncher(Node.REGISTRY, JavaLauncher.forThisBuild());
+            hosts.startServers("registry", "registry-mirror");
+            hosts.startSecondGeneration();
+            hosts.completeUpgrade();
+
+            assertThat(hosts.postForgedCheckpoint(1)).isEqualTo(RefusalCode.WRONG_CLUSTER);
+            assertThat(hosts.postForgedCheckpoint(2)).isEqualTo(RefusalCode.NO_MAJORITY);
+            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "doctor")).contains("signing keys of operators=[]");
+            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 0, "wallet --account 2"))
+                    .contains("wallet_balance=100.000000");
+        }
+    }
+}
