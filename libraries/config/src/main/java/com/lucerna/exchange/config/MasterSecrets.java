@@ -53,11 +53,12 @@ public final class MasterSecrets {
         return secrets.size() > 1;
     }
 
-    /** Returns the administrator, then the gateways. */
+    /** Returns the administrator, then the gateways that do not get their secrets in a bundle. */
     private static List<String> listHolders(Deployment deployment) {
         List<String> nodeNames = new ArrayList<>(List.of(Deployment.ADMINISTRATOR_NAME));
         IntStream.range(0, deployment.exchange().gateways().size())
                 .mapToObj(Deployment::getGatewayName)
+                .filter(nodeName -> !Files.exists(deployment.getKeys(nodeName).getPublicKeysFile()))
                 .forEach(nodeNames::add);
         return nodeNames;
     }
