@@ -7,6 +7,7 @@ import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
@@ -50,22 +51,35 @@ final class AdmissionControl {
     }
 
     /** Classifies an untrusted command of at least a header's length. The engine validates it in full. */
-    static CommandClass classifyCommand(ClientConnection client, DirectBuffer buffer, int offset, int length) {
+    static CommandClass classifyCommand(
+            ClientConnection client, DirectBuffer buffer, int offset, int length, long nowNs) {
         return switch (Messages.getTemplateId(buffer, offset)) {
             case CancelOrderDecoder.TEMPLATE_ID, MassCancelDecoder.TEMPLATE_ID, SetDeadManSwitchDecoder.TEMPLATE_ID ->
                 CommandClass.RISK_REDUCING;
-            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID -> {
-                int flagsOffset = Messages.HEADER_BYTES + PlaceOrderDecoder.flagsEncodingOffset();
-                yield length > flagsOffset && OrderFlagsDecoder.reduceOnly(buffer.getByte(offset + flagsOffset))
+            case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
+                OrderFlagsDecoder.reduceOnly(getOrderFlags(buffer, offset, length))
+                                && !client.getBudget().isReduceOnlyLimited(nowNs)
                         ? CommandClass.RISK_REDUCING
                         : CommandClass.NORMAL;
-            }
             case ReportPricesDecoder.TEMPLATE_ID ->
                 ScopesDecoder.oracle(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             case AdministerDecoder.TEMPLATE_ID ->
                 ScopesDecoder.admin(client.scopes) ? CommandClass.PRIVILEGED : CommandClass.NORMAL;
             default -> CommandClass.NORMAL;
         };
+    }
+
+    /** Returns whether the command may cost match steps, which only its result reveals. */
+    static boolean canMatch(DirectBuffer buffer, int offset, int length) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        return templateId == AmendOrderDecoder.TEMPLATE_ID
+                || (templateId == PlaceOrderDecoder.TEMPLATE_ID
+                        && !OrderFlagsDecoder.postOnly(getOrderFlags(buffer, offset, length)));
+    }
+
+    private static byte getOrderFlags(DirectBuffer buffer, int offset, int length) {
+        int flagsOffset = Messages.HEADER_BYTES + PlaceOrderDecoder.flagsEncodingOffset();
+        return length > flagsOffset ? buffer.getByte(offset + flagsOffset) : 0;
     }
 
     static int getTokenCount(int commandLength) {
@@ -105,5 +119,10 @@ final class AdmissionControl {
             return leader.isDiskFull() ? RefusalReason.DISK_FULL : RefusalReason.OVERLOADED;
         }
         return isNormal && sender.getQueueDelayNs(nowNs) > maxQueueDelayNs ? RefusalReason.OVERLOADED : null;
+    }
+
+    /** Counts requests that were forwarded or, with a negative {@code requestCount}, that await a result no longer. */
+    void addUnanswered(ClientConnection client, int requestCount) {
+        client.getBudget().unansweredCount().addAndGet(requestCount);
     }
 }

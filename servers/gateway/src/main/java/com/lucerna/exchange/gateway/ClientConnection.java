@@ -29,9 +29,12 @@ final class ClientConnection implements FeedSink {
     final Link link;
     final long openTimeNs;
     private final ClientOutput output;
+    private final InputThrottle throttle;
     State state = State.AWAITING_LOGIN;
     long lastReceiveNs;
-    private boolean isReadPaused;
+
+    // InputThrottle
+    boolean isReadPaused;
 
     // ClientTable
     int tableIndex;
@@ -82,7 +85,8 @@ final class ClientConnection implements FeedSink {
     @Nullable
     Int2ObjectHashMap<SubscriptionService.Entry> subscriptions;
 
-    ClientConnection(Link link, ClientOutput output, long nowNs) {
+    ClientConnection(Link link, ClientOutput output, InputThrottle throttle, long nowNs) {
+        this.throttle = throttle;
         this.link = link;
         this.output = output;
         openTimeNs = nowNs;
@@ -115,17 +119,7 @@ final class ClientConnection implements FeedSink {
     /** Charges for work that is not refused, and stops reading while the account is over its budget for that. */
     void chargeResumeBudget(int tokenCount, long nowNs) {
         getBudget().resumes().acquireOnCredit(tokenCount, nowNs);
-        if (getBudget().resumes().isOverdrawn(nowNs)) {
-            isReadPaused = true;
-            link.setReadEnabled(false);
-        }
-    }
-
-    void resumeReadingIfDue(long nowNs) {
-        if (isReadPaused && !getBudget().resumes().isOverdrawn(nowNs)) {
-            isReadPaused = false;
-            link.setReadEnabled(true);
-        }
+        throttle.pauseIfThrottled(this, nowNs);
     }
 
     @Override

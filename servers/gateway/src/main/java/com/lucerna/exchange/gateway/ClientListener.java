@@ -61,7 +61,7 @@ final class ClientListener implements LinkListener {
     @Override
     public void onOpen(Link link) {
         Object attachment = link.getAttachment();
-        var client = new ClientConnection(link, parts.output(), parts.getTimeNs());
+        var client = new ClientConnection(link, parts.output(), parts.throttle(), parts.getTimeNs());
         link.setAttachment(client);
         parts.clients().add(client);
         if (attachment instanceof TransferredLogin login) {

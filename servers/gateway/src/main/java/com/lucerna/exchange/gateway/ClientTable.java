@@ -189,7 +189,7 @@ final class ClientTable {
             close(client, CloseReason.IDLE_TIMEOUT, "no frame for timeoutMs=" + NANOSECONDS.toMillis(IDLE_TIMEOUT_NS));
             return;
         }
-        client.resumeReadingIfDue(nowNs);
+
         boolean isLoginDue = nowNs - nextLoginNs >= 0 && client.isLoggedIn();
         if (isLoginDue && !isDraining && client.validatedLeaderChangeCount != leaderChangeCount) {
             nextLoginNs += LOGIN_SPACING_NS;

@@ -129,20 +129,15 @@ public final class Gateway {
     AccountBudget getBudget(int accountId, int requestsPerSecond, long nowNs) {
         AccountBudget budget = budgetsByAccountId.computeIfAbsent(accountId, _ -> AccountBudget.createFull(nowNs));
         long rate = requestsPerSecond > 0 ? requestsPerSecond : settings.defaultRequestsPerSecond();
-        budget.depthLevels().setLimit(Math.max(rate, settings.defaultRequestsPerSecond()));
-        budget.orders().setRate(rate);
-        budget.cancels().setRate(rate * settings.cancelBudgetFactor());
-        budget.reads().setRate(Math.max(rate, settings.defaultRequestsPerSecond()));
-        budget.resumes().setRate(Math.max(rate * (1 + settings.cancelBudgetFactor()), Limits.SESSION_WINDOW_SIZE));
+        budget.setRates(
+                rate, rate * settings.cancelBudgetFactor(), Math.max(rate, settings.defaultRequestsPerSecond()));
         return budget;
     }
 
     /** Returns a budget that no account and no other connection shares. */
     static AccountBudget createObserverBudget(long nowNs) {
         AccountBudget budget = AccountBudget.createFull(nowNs);
-        budget.reads().setRate(OBSERVER_REQUESTS_PER_SECOND);
-        budget.resumes().setRate(OBSERVER_REQUESTS_PER_SECOND);
-        budget.depthLevels().setLimit(OBSERVER_REQUESTS_PER_SECOND);
+        budget.setRates(OBSERVER_REQUESTS_PER_SECOND, OBSERVER_REQUESTS_PER_SECOND, OBSERVER_REQUESTS_PER_SECOND);
         return budget;
     }
 }

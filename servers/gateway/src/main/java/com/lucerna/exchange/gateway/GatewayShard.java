@@ -44,6 +44,7 @@ public final class GatewayShard implements Agent {
     private final InputQueue queue;
     private final InputSender sender;
     private final AdmissionControl admission;
+    private final InputThrottle throttle = new InputThrottle();
     private final ClientOutput output;
     private final ClientTable clients;
     private final ShardFeeds feeds;
@@ -75,7 +76,7 @@ public final class GatewayShard implements Agent {
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
         clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
         feeds = new ShardFeeds(gateway, linkContext, cluster, random, clusterListener);
-        var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, clients, output);
+        var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, throttle, clients, output);
         sessions = new SessionService(gateway, parts, random, this::releaseConnection);
         var intake = new RequestIntake(parts);
         outcomes = new OutcomeTracker(parts, settings);
@@ -162,6 +163,7 @@ public final class GatewayShard implements Agent {
         reads.pollTimers(nowNs);
         feeds.pollTimers(nowNs, clients.isDraining());
         clients.pollTimers(nowNs);
+        throttle.pollTimers(nowNs);
         if (isDrainRequested) {
             continueDrain(nowNs);
         }

@@ -55,7 +55,7 @@ final class OutcomeTracker {
 
     private void completeHeadEntry(ClientConnection client) {
         parts.metrics().resultLatencyNs.recordValue(parts.getTimeNs() - queue.getReceiveTimeNs(client.headEntry));
-        queue.setState(client.headEntry, InputQueue.DONE);
+        finishEntry(client, client.headEntry, InputQueue.DONE);
         client.outOfOrderCount = 0;
         client.headEntry = queue.getNextOfConnection(client.headEntry);
         if (client.hasUnansweredRequests()) {
@@ -64,6 +64,11 @@ final class OutcomeTracker {
         } else {
             finishLogoutIfAnswered(client);
         }
+    }
+
+    private void finishEntry(ClientConnection client, long entry, short state) {
+        queue.setState(entry, state);
+        parts.admission().addUnanswered(client, -queue.getCommandCount(entry));
     }
 
     void finishLogoutIfAnswered(ClientConnection client) {
@@ -92,7 +97,7 @@ final class OutcomeTracker {
     /** Leaves the requests of a closed connection to be logged, without anyone to answer. */
     void abandonRequests(ClientConnection client) {
         for (long entry = client.headEntry; entry != InputQueue.NO_ENTRY; entry = queue.getNextOfConnection(entry)) {
-            queue.setState(entry, InputQueue.AWAITING_BARRIER);
+            finishEntry(client, entry, InputQueue.AWAITING_BARRIER);
         }
         client.headEntry = InputQueue.NO_ENTRY;
     }
@@ -151,7 +156,7 @@ final class OutcomeTracker {
 
     private void refuseFrom(ClientConnection client, long firstEntry) {
         for (long entry = firstEntry; entry != InputQueue.NO_ENTRY; entry = queue.getNextOfConnection(entry)) {
-            queue.setState(entry, InputQueue.DONE);
+            finishEntry(client, entry, InputQueue.DONE);
             parts.output()
                     .sendRefusal(
                             client,

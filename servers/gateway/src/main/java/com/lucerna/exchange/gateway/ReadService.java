@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
@@ -28,7 +29,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Linearizable reads. The leader answers small ones. For depth and book pages it only supplies its position, and a
+ * Linearizable reads. The leader answers small ones. For large ones it only supplies its position, and a
  * follower that has reached that position does the work.
  */
 final class ReadService {
@@ -39,6 +40,7 @@ final class ReadService {
     private static final int MAX_READS_PER_CONNECTION = 1_024;
     private static final int MAX_READS_PER_SHARD = 32_768;
     private static final long READ_TIMEOUT_NS = SECONDS.toNanos(5);
+    private static final int MAX_LEADER_PAGE_SIZE = 64;
     private static final long AWAITING_LEADER = -1;
 
     private static final class PendingRead {
@@ -50,6 +52,7 @@ final class ReadService {
         final long receiveTimeNs;
         final long releasedPosition;
         long minPosition = AWAITING_LEADER;
+        boolean isStarted;
         boolean isRetryScheduled;
 
         PendingRead(
@@ -65,8 +68,7 @@ final class ReadService {
             this.query = query;
             this.receiveTimeNs = receiveTimeNs;
             this.releasedPosition = releasedPosition;
-            int templateId = Messages.getTemplateId(new UnsafeBuffer(query), 0);
-            isForFollower = templateId == DepthQueryDecoder.TEMPLATE_ID || templateId == BookQueryDecoder.TEMPLATE_ID;
+            isForFollower = isLarge(new UnsafeBuffer(query));
         }
     }
 
@@ -74,6 +76,7 @@ final class ReadService {
     private final Feeds feeds;
     private final LinkedHashMap<Long, PendingRead> readsByQueryId = new LinkedHashMap<>();
     private final ArrayDeque<PendingRead> retryQueue = new ArrayDeque<>();
+    private final ReadScheduler<PendingRead> scheduler = new ReadScheduler<>(this::startRead);
     private final ReadReplyEncoder replyEncoder = new ReadReplyEncoder();
     private final ReadRefusedEncoder refusedEncoder = new ReadRefusedEncoder();
     private long queryCount;
@@ -118,8 +121,30 @@ final class ReadService {
                     parts.cluster().getReleasedPosition());
             readsByQueryId.put(pending.queryId, pending);
             client.pendingReadCount++;
+            scheduler.addRead(client.getBudget(), pending, parts.getTimeNs());
+        }
+    }
+
+    private static boolean isLarge(DirectBuffer query) {
+        return switch (Messages.getTemplateId(query, 0)) {
+            case DepthQueryDecoder.TEMPLATE_ID, BookQueryDecoder.TEMPLATE_ID -> true;
+            case MarketsQueryDecoder.TEMPLATE_ID ->
+                Messages.wrapDecoder(new MarketsQueryDecoder(), query, 0).marketId() == 0;
+            case OrdersQueryDecoder.TEMPLATE_ID -> {
+                int maxCount =
+                        Messages.wrapDecoder(new OrdersQueryDecoder(), query, 0).maxCount();
+                yield maxCount == 0 || maxCount > MAX_LEADER_PAGE_SIZE;
+            }
+            default -> false;
+        };
+    }
+
+    private boolean startRead(PendingRead pending) {
+        pending.isStarted = readsByQueryId.containsKey(pending.queryId);
+        if (pending.isStarted) {
             sendQuery(pending);
         }
+        return pending.isStarted;
     }
 
     private static boolean isPrivate(int templateId) {
@@ -130,7 +155,7 @@ final class ReadService {
 
     private void sendQuery(PendingRead pending) {
         if (pending.minPosition != AWAITING_LEADER) {
-            feeds.sendQuery(pending.queryId, pending.query);
+            feeds.sendQuery(pending.queryId, pending.client.accountId, pending.query);
             return;
         }
         OperatorLink leader = parts.cluster().findLeader();
@@ -152,7 +177,7 @@ final class ReadService {
     /** Schedules a repeat of the reads that await the leader, or of those that await a follower. */
     void resendQueries(boolean isToLeader) {
         for (PendingRead pending : readsByQueryId.values()) {
-            if ((pending.minPosition == AWAITING_LEADER) == isToLeader) {
+            if (pending.isStarted && (pending.minPosition == AWAITING_LEADER) == isToLeader) {
                 scheduleRetry(pending);
             }
         }
@@ -189,14 +214,17 @@ final class ReadService {
     }
 
     private void completeRead(PendingRead pending, long position, DirectBuffer buffer, int offset, int length) {
-        removeRead(pending);
+        removeRead(pending, length);
         parts.metrics().reads.increment();
         sendReply(pending.client, pending.readId, position, buffer, offset, length);
     }
 
-    private void removeRead(PendingRead pending) {
+    private void removeRead(PendingRead pending, int replyBytes) {
         readsByQueryId.remove(pending.queryId);
         pending.client.pendingReadCount--;
+        if (pending.isStarted) {
+            scheduler.finishRead(pending.client.getBudget(), replyBytes, parts.getTimeNs());
+        }
     }
 
     void pollTimers(long nowNs) {
@@ -206,7 +234,7 @@ final class ReadService {
             if (!isHoldExpired && nowNs - oldest.receiveTimeNs < READ_TIMEOUT_NS) {
                 break;
             }
-            removeRead(oldest);
+            removeRead(oldest, 0);
             sendRefusal(
                     oldest.client,
                     oldest.readId,
@@ -215,6 +243,7 @@ final class ReadService {
         if (parts.cluster().findLeader() == null) {
             return;
         }
+        scheduler.pollTimers(nowNs);
         for (int count = retryQueue.size(); count > 0; count--) {
             PendingRead pending = retryQueue.removeFirst();
             pending.isRetryScheduled = false;

@@ -43,6 +43,8 @@ final class RequestIntake {
     /** The offset of each command in the frame, followed by the end of the last. */
     private final int[] itemOffsets = new int[Limits.MAX_COMMANDS_PER_FRAME + 1];
 
+    private int matchingCount;
+
     RequestIntake(ShardParts parts) {
         this.parts = parts;
         queue = parts.queue();
@@ -76,6 +78,7 @@ final class RequestIntake {
         long expiresAtMs = requests.expiresAtMs() != 0
                 ? requests.expiresAtMs()
                 : parts.cluster().getLogTimeMs() + DEFAULT_LIFETIME_MS;
+        long previousSequence = client.lastForwardedSequence;
         int endIndex;
         for (int startIndex = 0; startIndex < commandCount; startIndex = endIndex) {
             Verdict verdict = verdicts[startIndex];
@@ -92,6 +95,12 @@ final class RequestIntake {
                         .putCommands(buffer, itemOffsets[startIndex], itemOffsets[endIndex] - itemOffsets[startIndex]);
                 commitInput(client, runSequence, endIndex - startIndex, nowNs);
             }
+        }
+        if (matchingCount > 0
+                && client.lastForwardedSequence > previousSequence
+                && client.getBudget().isWindowFull()) {
+            client.getBudget().pacing().acquireOnCredit(matchingCount, nowNs);
+            parts.throttle().pauseIfThrottled(client, nowNs);
         }
     }
 
@@ -134,19 +143,21 @@ final class RequestIntake {
         riskReducing.tokenCount = 0;
         privileged.tokenCount = 0;
         resend.tokenCount = 0;
+        matchingCount = 0;
         itemOffsets[0] = listOffset;
         for (int index = 0; index < commandCount; index++) {
             int offset = itemOffsets[index] + MessageList.LENGTH_BYTES;
             int length = MessageList.getMessageLength(buffer, itemOffsets[index]);
             Verdict verdict = firstSequence + index <= client.loginSequence
                     ? resend
-                    : switch (AdmissionControl.classifyCommand(client, buffer, offset, length)) {
+                    : switch (AdmissionControl.classifyCommand(client, buffer, offset, length, parts.getTimeNs())) {
                         case NORMAL -> normal;
                         case RISK_REDUCING -> riskReducing;
                         case PRIVILEGED -> privileged;
                     };
             verdict.tokenCount += AdmissionControl.getTokenCount(length);
             verdicts[index] = verdict;
+            matchingCount += !verdict.equals(resend) && AdmissionControl.canMatch(buffer, offset, length) ? 1 : 0;
             itemOffsets[index + 1] = offset + length;
         }
     }
@@ -194,5 +205,6 @@ final class RequestIntake {
         client.tailEntry = entry;
         client.lastForwardedSequence = Math.max(client.lastForwardedSequence, lastSequence);
         parts.metrics().forwardedRequests.add(commandCount);
+        parts.admission().addUnanswered(client, commandCount);
     }
 }

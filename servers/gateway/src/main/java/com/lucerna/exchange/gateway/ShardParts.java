@@ -11,6 +11,7 @@ record ShardParts(
         InputQueue queue,
         InputSender sender,
         AdmissionControl admission,
+        InputThrottle throttle,
         ClientTable clients,
         ClientOutput output) {
     long getTimeNs() {

@@ -23,8 +23,8 @@ final class SubscriptionService {
     private final Feeds publicFeeds;
     private final NanoClock clock;
 
-    /** A subscription, and what it holds of its account's {@link DepthBudget}. */
-    record Entry(Subscription subscription, int levelsPerSecond) {}
+    /** A subscription, and what it holds of a budget of its account. */
+    record Entry(Subscription subscription, SubscriptionBudget budget, int cost) {}
 
     SubscriptionService(Feeds feeds, Feeds publicFeeds, NanoClock clock) {
         this.publicFeeds = publicFeeds;
@@ -40,10 +40,13 @@ final class SubscriptionService {
             client.subscriptions = new Int2ObjectHashMap<>();
         }
         client.chargeResumeBudget(TOKENS_PER_SUBSCRIBE, clock.nanoTime());
-        int levelsPerSecond = feed == FeedKind.DEPTH ? computeLevelsPerSecond(request) : 0;
+        int cost = feed == FeedKind.DEPTH ? computeLevelsPerSecond(request) : 1;
+        SubscriptionBudget budget = feed == FeedKind.DEPTH
+                ? client.getBudget().depthLevels()
+                : client.getBudget().streams();
         if (client.subscriptions.size() >= MAX_SUBSCRIPTIONS_PER_CONNECTION
                 || !isPermitted(client, feed, request)
-                || (levelsPerSecond > 0 && !client.getBudget().depthLevels().tryAcquire(levelsPerSecond))) {
+                || !budget.tryAcquire(cost)) {
             client.sendSubscriptionReply(feed, marketId, SubscriptionStatus.REJECTED, 0);
             return;
         }
@@ -54,7 +57,7 @@ final class SubscriptionService {
             case FILLS -> publicFeeds.subscribeToFills(client, fromSequence);
             default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
-        client.subscriptions.put(getKey(feed, marketId), new Entry(subscription, levelsPerSecond));
+        client.subscriptions.put(getKey(feed, marketId), new Entry(subscription, budget, cost));
     }
 
     private static int computeLevelsPerSecond(SubscribeDecoder request) {
@@ -99,7 +102,7 @@ final class SubscriptionService {
 
     private static void cancelEntry(ClientConnection client, Entry entry) {
         entry.subscription().cancel();
-        client.getBudget().depthLevels().release(entry.levelsPerSecond());
+        entry.budget().release(entry.cost());
     }
 
     private static FeedKind decodeFeed(short value) {

@@ -45,6 +45,16 @@ final class TokenBucket {
     }
 
     boolean isOverdrawn(long nowNs) {
-        return fullAtNs.get() - nowNs > CAPACITY_NS;
+        return getRefillTimeNs(nowNs) > CAPACITY_NS;
+    }
+
+    /** Returns the time until the bucket is full, which is negative if it has been full for a while. */
+    long getRefillTimeNs(long nowNs) {
+        return fullAtNs.get() - nowNs;
+    }
+
+    /** Returns the number of tokens that the rate supplies in {@code durationNs}. */
+    long getTokenCount(long durationNs) {
+        return durationNs / Math.max(1, tokenIntervalNs);
     }
 }

@@ -36,6 +36,7 @@ final class ShardFixture {
     TestOperator leader;
     Watermark savedWatermark;
     BooleanSupplier isFeedLinkServed = () -> true;
+    int accountId = 9;
     int requestsPerSecond = 1_000_000;
     boolean hasReadScope = true;
     private long nowMs = -1_234_567;
@@ -140,7 +141,7 @@ final class ShardFixture {
                         .status(LoginStatus.ACCEPTED)
                         .sessionId(sessionId)
                         .connectionId(client.connectionId)
-                        .accountId(9)
+                        .accountId(accountId)
                         .requestsPerSecond(requestsPerSecond)
                         .lastSequence(lastSequence)
                         .scopes()

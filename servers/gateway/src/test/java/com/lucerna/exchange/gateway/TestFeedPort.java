@@ -21,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamSubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeDecoder;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class TestFeedPort {
     int depthQueryCount;
     int queriedLevelCount;
     int replayCount;
+    final List<Integer> queriedAccountIds = new ArrayList<>();
     UnaryOperator<byte[]> replyMutator = reply -> reply;
 
     /** The next sequence number that each link's subscription needs, or 0 without one. */
@@ -117,6 +119,7 @@ final class TestFeedPort {
 
     private void answerDepthQuery(MemoryLink link, LinkQueryDecoder linkQuery) {
         depthQueryCount++;
+        queriedAccountIds.add(linkQuery.accountId());
         var query = wrapDecoder(
                 new DepthQueryDecoder(), linkQuery.buffer(), linkQuery.limit() + LinkQueryDecoder.queryHeaderLength());
         queriedLevelCount += query.levelCount();

@@ -164,7 +164,7 @@ final class DepthFeed {
         market.queryTimeNs = nowNs;
         market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
         market.queryId = Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
-        channel.sendQuery(market.queryId, encodeQuery(market.marketId, market.queryLevelCount));
+        channel.sendQuery(market.queryId, /* accountId= */ 0, encodeQuery(market.marketId, market.queryLevelCount));
     }
 
     static byte[] encodeQuery(int marketId, int levelCount) {

@@ -64,9 +64,9 @@ final class FeedChannel {
         }
     }
 
-    void sendQuery(long queryId, byte[] query) {
+    void sendQuery(long queryId, int accountId, byte[] query) {
         if (link != null) {
-            link.sendQuery(queryId, 0, query);
+            link.sendQuery(queryId, accountId, query);
         }
     }
 

@@ -99,8 +99,8 @@ public final class Feeds {
     }
 
     /** Sends a query that reads some verified position. {@code queryId} must be positive. */
-    public void sendQuery(long queryId, byte[] query) {
-        bulkChannel.sendQuery(queryId, query);
+    public void sendQuery(long queryId, int accountId, byte[] query) {
+        bulkChannel.sendQuery(queryId, accountId, query);
     }
 
     public void flush() {

@@ -67,7 +67,7 @@ final class RelayDepthCache {
             long queryId = QUERY_ID_FLAG | ++queryCount;
             latestEntriesByKey.put(key, entry);
             pendingEntriesByQueryId.put(queryId, entry);
-            feeds.sendQuery(queryId, DepthFeed.encodeQuery(marketId, entry.levelCount));
+            feeds.sendQuery(queryId, /* accountId= */ 0, DepthFeed.encodeQuery(marketId, entry.levelCount));
         }
         if (entry.reply == null) {
             entry.waitingHandlers.add(handler);

@@ -1,0 +1,88 @@
+package com.lucerna.exchange.gateway;
+
+import static com.lucerna.exchange.gateway.TestMessages.ORDER;
+import static com.lucerna.exchange.gateway.TestMessages.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscribeEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An account that stays within its request rate, but causes much work, delays only itself. */
+class AccountBudgetTest {
+    private static final byte[] PAGE_QUERY =
+            encode(new OrdersQueryEncoder(), query -> query.maxCount(1_000).putCursor(new byte[0], 0, 0));
+
+    private final ShardFixture fixture = ShardFixture.createStarted();
+    private final TestClient heavy = logIn(1);
+    private final TestClient light = logIn(2);
+
+    private TestClient logIn(int accountId) {
+        fixture.requestsPerSecond = 1_000;
+        fixture.accountId = accountId;
+        return fixture.logIn(accountId, 0);
+    }
+
+    @Test
+    void largeReadsGoToAFollowerAtTheRateOfTheirBytes() {
+        fixture.getFeedOperator().feedPort.replyMutator = reply -> Arrays.copyOf(reply, 80 << 10);
+        fixture.operators.forEach(operator -> operator.position = 100);
+        fixture.publishThrough(100);
+        for (int count = 0; count < 200; count++) {
+            heavy.sendRead(PAGE_QUERY);
+        }
+        light.sendRead(PAGE_QUERY);
+        answerReads(1);
+        assertThat(light.takeReceived()).singleElement().asString().startsWith("read at 100");
+        assertThat(fixture.getFeedOperator().feedPort.queriedAccountIds).containsExactly(1, 1, 1, 1, 1, 1, 1, 1, 2);
+
+        // A page costs 20 tokens, so the full bucket pays for 50 and each second for 50 more.
+        answerReads(1_000);
+        List<String> replies = new ArrayList<>(heavy.takeReceived());
+        assertThat(replies).hasSizeBetween(100, 110);
+        answerReads(2_100);
+        replies.addAll(heavy.takeReceived());
+        assertThat(replies).hasSize(200).allMatch(reply -> reply.startsWith("read at 100"));
+    }
+
+    private void answerReads(int durationMs) {
+        for (int step = 0; step < durationMs; step++) {
+            fixture.leader.answerQueries();
+            fixture.runUntilIdle();
+            fixture.advance(1);
+        }
+    }
+
+    @Test
+    void burstOfOrdersIsPacedWhileTheirCostIsUnknown() {
+        for (int sequence = 1; sequence <= 500; sequence++) {
+            heavy.sendRequests(sequence, ORDER);
+        }
+        light.sendRequests(1, ORDER);
+        assertThat(fixture.leader.takeReceived()).hasSize(12 + 1);
+
+        fixture.advance(100);
+        assertThat(fixture.leader.takeReceived())
+                .as("twice the rate limit, to within one timer interval")
+                .hasSizeBetween(198, 200);
+        assertThat(heavy.takeReceived()).isEmpty();
+    }
+
+    @Test
+    void limitsTheStreamsOfAnAccount() {
+        fixture.isFeedLinkServed = () -> false;
+        for (int index = 1; index <= 1_001; index++) {
+            int marketId = index;
+            heavy.send(encode(
+                    new SubscribeEncoder(),
+                    request -> request.feed(FeedKind.MARKET).marketId(marketId)));
+        }
+        light.subscribe(FeedKind.MARKET, 0);
+        assertThat(heavy.takeReceived()).containsExactly("MARKET REJECTED 0");
+        assertThat(light.takeReceived()).isEmpty();
+    }
+}
