@@ -83,7 +83,8 @@ public final class AsyncSession {
             var future = new CompletableFuture<CommandResult>();
             futures.add(future);
             if (firstSequence == ExchangeSession.NOT_SUBMITTED) {
-                Refusal refusal = session.isConnected() ? Refusal.OVERLOADED : Refusal.NOT_CONNECTED;
+                Refusal refusal =
+                        session.hasLoggedIn() && !session.isClosed() ? Refusal.QUEUE_FULL : Refusal.NOT_CONNECTED;
                 future.completeExceptionally(createRefusal(refusal, 0));
             } else {
                 pendingCommands.put(firstSequence + index, future);

@@ -11,7 +11,9 @@ public enum Refusal {
     /** The SDK had no connection, and never sent the request. */
     NOT_CONNECTED,
     /** The request was resent after the session had moved past its sequence number. */
-    NOT_EXECUTED;
+    NOT_EXECUTED,
+    /** The SDK already held its maximum of requests without an outcome, and never sent this one. */
+    QUEUE_FULL;
 
     static Refusal fromWire(RefusalReason reason) {
         return switch (reason) {

@@ -58,7 +58,7 @@ public final class SessionThread implements AutoCloseable {
 
     private void refuseTask(CompletableFuture<SessionGroup> task) {
         task.completeExceptionally(
-                new ExchangeException.Refused(isClosed ? Refusal.NOT_CONNECTED : Refusal.OVERLOADED, 0));
+                new ExchangeException.Refused(isClosed ? Refusal.NOT_CONNECTED : Refusal.QUEUE_FULL, 0));
     }
 
     private synchronized void stopAcceptingTasks() {

@@ -146,6 +146,19 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void refusesWithQueueFullBeyondTheMaximumOfPendingRequests() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        var commands = new Commands();
+        for (int count = 0; count < 1 << 18; count++) {
+            assertThat(session.getSession().submit(commands.cancelOrder(1))).isPositive();
+        }
+
+        assertThat(submitCancels(1).getFirst().exceptionNow()).hasMessage("refused: QUEUE_FULL");
+        deliverResult(link, 1);
+        assertThat(submitCancels(1).getFirst()).isNotDone();
+    }
+
+    @Test
     void stopsWhenAnotherClientTookItsSlot() {
         ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
         var sent = submitCancels(1).getFirst();

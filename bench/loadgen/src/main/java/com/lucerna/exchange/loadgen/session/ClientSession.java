@@ -81,11 +81,6 @@ public final class ClientSession {
         return checker;
     }
 
-    /** Returns whether the SDK's queue has room for this many more requests. */
-    public boolean hasCapacity(int requestCount) {
-        return session.getPendingCount() + requestCount <= options.maxPendingRequests();
-    }
-
     /** Sets the receiver of logins, disconnects, and the outcomes of directly submitted requests. */
     public void setRequestListener(SessionListener listener) {
         requestListener = listener;

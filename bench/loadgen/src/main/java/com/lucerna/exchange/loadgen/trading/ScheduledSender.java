@@ -90,13 +90,7 @@ public final class ScheduledSender implements ClientThread.Sender {
             return 0;
         }
         context.recorder.recordOffered(phaseIndex, scheduledNs, messageCount);
-        if (!trader.getSession().hasCapacity(messageCount)) {
-            for (int index = 0; index < messageCount; index++) {
-                context.recorder.addCount(phaseIndex, Count.UNANSWERED, 1);
-                context.recorder.recordLatency(phaseIndex, scheduledNs, Long.MAX_VALUE, false, true);
-            }
-            return 0;
-        }
+
         context.generator.startArrival(scheduledNs, phaseIndex);
         if (drawnCount == 0) {
             context.generator.addDeepQueueMessage(trader);

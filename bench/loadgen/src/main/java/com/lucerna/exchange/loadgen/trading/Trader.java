@@ -183,7 +183,7 @@ public final class Trader {
                         Math.toIntExact(position.lots()));
     }
 
-    /** Submits the thread's batch. The session must have capacity for it. */
+    /** Submits the thread's batch, or counts it as refused if the SDK's queue is full. */
     void submitBatch() {
         RequestBatch batch = context.batch;
         int requestCount = batch.commands.getCount();
@@ -192,10 +192,29 @@ public final class Trader {
         }
         long firstSequence = session.getSession().submit(batch.commands);
         if (firstSequence == ExchangeSession.NOT_SUBMITTED) {
-            throw new IllegalStateException("The session of clientIndex=" + clientIndex + " took no request");
+            for (int index = 0; index < requestCount; index++) {
+                context.answered.readFrom(batch.words, index * Request.WORD_COUNT);
+                recordRefusal(context.answered, Refusal.QUEUE_FULL);
+            }
+            return;
         }
         pending.addRequests(
                 firstSequence, batch.words, requestCount, session.getSession().getPendingCount());
+    }
+
+    private void recordRefusal(Request request, Refusal refusal) {
+        returnOrder(request);
+        if (request.scheduledNs != Request.NOT_SCHEDULED) {
+            context.recorder.addCount(request.phaseIndex, Count.RISK_REDUCING_ANSWERED, request.isRiskReducing ? 1 : 0);
+            context.recorder.recordRefusal(request.phaseIndex, request.scheduledNs, refusal, request.isRiskReducing);
+        }
+    }
+
+    /** Puts the order of a request that has no effect back into the inventory. */
+    void returnOrder(Request request) {
+        if (request.kind == Request.Kind.CANCEL || request.kind == Request.Kind.AMEND) {
+            inventory.addOrder(request.listIndex, request.orderId, request.oldTerms);
+        }
     }
 
     int getMarketIndex(int listIndex) {
@@ -355,15 +374,7 @@ public final class Trader {
         public void onRefused(long sequence, Refusal refusal, int retryAfterMs) {
             Request request = context.answered;
             pending.removeRequest(sequence, request);
-            if (request.kind == Request.Kind.CANCEL || request.kind == Request.Kind.AMEND) {
-                inventory.addOrder(request.listIndex, request.orderId, request.oldTerms);
-            }
-            if (request.scheduledNs != Request.NOT_SCHEDULED) {
-                context.recorder.addCount(
-                        request.phaseIndex, Count.RISK_REDUCING_ANSWERED, request.isRiskReducing ? 1 : 0);
-                context.recorder.recordRefusal(
-                        request.phaseIndex, request.scheduledNs, refusal, request.isRiskReducing);
-            }
+            recordRefusal(request, refusal);
             notifyIfIdle();
         }
 
