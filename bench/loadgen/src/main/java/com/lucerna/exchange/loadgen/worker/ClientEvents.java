@@ -32,19 +32,19 @@ final class ClientEvents {
     private final RunContext context;
     private final Roles roles;
     private final List<Trader> traders;
-    private final TraderSubscriptions subscriptions;
+    private final FeedHandlers feedHandlers;
     private final Map<Trader, ProbeOrder> handoffProbes;
     private final RegistryTransfers transfers;
 
     ClientEvents(
             ClientThread thread,
             List<Trader> traders,
-            TraderSubscriptions subscriptions,
+            FeedHandlers feedHandlers,
             Map<Trader, ProbeOrder> handoffProbes,
             RegistryTransfers transfers) {
         this.thread = thread;
         this.traders = traders;
-        this.subscriptions = subscriptions;
+        this.feedHandlers = feedHandlers;
         this.handoffProbes = handoffProbes;
         this.transfers = transfers;
         context = thread.getContext();
@@ -163,6 +163,7 @@ final class ClientEvents {
         }
         trader.setOffline(true);
         trader.expectDisconnect();
+        feedHandlers.setOffline(trader.getClientIndex(), true);
         Link link = trader.getSession().getSession().detachLink();
         if (link != null && isSilent) {
             link.setReadEnabled(false);
@@ -183,6 +184,7 @@ final class ClientEvents {
 
     /** The SDK resends and resubscribes at the login. The reads follow the outcomes of what it resent. */
     private CompletableFuture<Boolean> resynchronizeTrader(Trader trader) {
+        feedHandlers.setOffline(trader.getClientIndex(), false);
         ClientSession session = trader.getSession();
         return session.connect()
                 .thenCompose(_ -> trader.waitUntilIdle())
@@ -240,7 +242,8 @@ final class ClientEvents {
                 index -> roles.isFullSubscriber(index) || roles.isConflatedSubscriber(index))) {
             thread.scheduleAt(atSeconds, () -> {
                 trader.excludeFromTimings(atSeconds, untimedEndSeconds);
-                subscriptions.excludeFromTimings(trader, untimedEndSeconds);
+                feedHandlers.throttleReading(
+                        trader.getClientIndex(), event.readBytesPerSecond(), forSeconds, untimedEndSeconds);
                 trader.getSession().throttleReading(event.readBytesPerSecond(), forSeconds);
             });
         }

@@ -45,7 +45,7 @@ final class LoadGroup {
     private final int[] clientIndexes;
     private final List<Trader> traders = new ArrayList<>();
     private final Map<Trader, ProbeOrder> handoffProbes = new HashMap<>();
-    private final TraderSubscriptions subscriptions;
+
     private volatile LoadRecorder.@Nullable LiveSecond lastSecond;
     private @Nullable ScheduledSender sender;
 
@@ -58,7 +58,6 @@ final class LoadGroup {
         plan = context.plan();
         trading = new TradingContext(thread, services.bestPrices(), services.feedLatency());
         preloader = new Preloader(trading, services.preloadedCount());
-        subscriptions = new TraderSubscriptions(thread, services.feedLatency());
     }
 
     /** Thread-safe. */
@@ -95,8 +94,9 @@ final class LoadGroup {
     }
 
     CompletableFuture<Boolean> startLoad() {
-        traders.forEach(subscriptions::subscribeTrader);
-        new ClientEvents(thread, traders, subscriptions, handoffProbes, services.transfers()).scheduleEvents();
+        traders.forEach(new TraderSubscriptions(thread)::subscribeTrader);
+        new ClientEvents(thread, traders, services.feedHandlers(), handoffProbes, services.transfers())
+                .scheduleEvents();
         new BackgroundLoad(thread, traders, trading.getReads(), services.transfers()).startProcesses();
         sender = new ScheduledSender(trading, traders);
         thread.startSending(sender);
@@ -121,7 +121,7 @@ final class LoadGroup {
     }
 
     CompletableFuture<Boolean> auditAccounts() {
-        subscriptions.endStreams();
+
         var audit = new AccountAudit(context, services.transfers().getChecker());
         List<Integer> offlineIndexes = IntStream.of(clientIndexes)
                 .filter(index -> index >= plan.getRoles().getSessionCount())

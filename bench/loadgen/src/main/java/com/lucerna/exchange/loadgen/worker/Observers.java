@@ -11,6 +11,7 @@ import com.lucerna.exchange.loadgen.session.FinalState;
 import com.lucerna.exchange.loadgen.session.Futures;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.workload.Event;
+import com.lucerna.exchange.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -148,8 +149,8 @@ final class Observers {
             }
             for (int rank = 0; rank < late.count(); rank++, readerIndex++) {
                 if (readerIndex % plan.getWorkerCount() == workerIndex) {
-                    ClientSession session =
-                            thread.createSession(plan.getReaderKeyId(readerIndex), 0, readerIndex, false);
+                    ClientSession session = thread.createSession(
+                            plan.getReaderKeyId(readerIndex), Limits.FIRST_MARKET_DATA_SLOT, readerIndex, false);
                     // One book for each event bounds the memory.
                     boolean keepsBook = rank == 0;
                     startActivity(thread.createDelayUntil(event.atSeconds())
@@ -181,7 +182,10 @@ final class Observers {
 
     private ClientSession createReader(int slot) {
         return thread.createSession(
-                plan.getReaderKeyId(plan.getLateSubscriberCount() + workerIndex), slot, workerIndex + slot, false);
+                plan.getReaderKeyId(plan.getLateSubscriberCount() + workerIndex),
+                Limits.FIRST_MARKET_DATA_SLOT + slot,
+                workerIndex + slot,
+                false);
     }
 
     private ClientSession getReader() {

@@ -1,8 +1,6 @@
 package com.lucerna.exchange.loadgen.worker;
 
 import com.lucerna.exchange.loadgen.feed.ConflatedSubscriber;
-import com.lucerna.exchange.loadgen.feed.FeedLatencyProbe;
-import com.lucerna.exchange.loadgen.feed.FullSubscriber;
 import com.lucerna.exchange.loadgen.feed.Subscriber;
 import com.lucerna.exchange.loadgen.plan.RandomStreams.Purpose;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
@@ -11,8 +9,6 @@ import com.lucerna.exchange.loadgen.trading.Trader;
 import com.lucerna.exchange.loadgen.workload.Distribution;
 import com.lucerna.exchange.loadgen.workload.Flow;
 import com.lucerna.exchange.loadgen.workload.Workload;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -23,43 +19,29 @@ final class TraderSubscriptions {
 
     private final ClientThread thread;
     private final RunPlan plan;
-    private final FeedLatencyProbe feedLatency;
-    private final Distribution markets;
-    private final Map<Trader, FullSubscriber> fullSubscribers = new HashMap<>();
 
-    TraderSubscriptions(ClientThread thread, FeedLatencyProbe feedLatency) {
+    private final Distribution markets;
+
+    TraderSubscriptions(ClientThread thread) {
         this.thread = thread;
-        this.feedLatency = feedLatency;
+
         plan = thread.getContext().plan();
         markets = Distribution.createZipf(
                 plan.getMarkets().size(), plan.getWorkload().defaultFlow().marketZipf());
     }
 
-    /** Starts the subscriptions, if any, that the trader's role has. */
+    /** Starts the conflated feed on the trader's own session, if its role has one. */
     void subscribeTrader(Trader trader) {
-        Workload.Feed feed = plan.getWorkload().feed();
-        if (plan.getRoles().isFullSubscriber(trader.getClientIndex())) {
-            var subscriber = new FullSubscriber(thread, trader.getSession(), feedLatency);
-            fullSubscribers.put(trader, subscriber);
-            subscribeMarkets(trader, subscriber, feed.fullMarketsEach());
-        } else if (plan.getRoles().isConflatedSubscriber(trader.getClientIndex())) {
-            subscribeMarkets(trader, new ConflatedSubscriber(thread, trader.getSession()), feed.conflatedMarketsEach());
+        if (plan.getRoles().isConflatedSubscriber(trader.getClientIndex())) {
+            subscribeMarkets(
+                    trader.getClientIndex(),
+                    new ConflatedSubscriber(thread, trader.getSession()),
+                    plan.getWorkload().feed().conflatedMarketsEach());
         }
     }
 
-    void excludeFromTimings(Trader trader, double untilSeconds) {
-        FullSubscriber subscriber = fullSubscribers.get(trader);
-        if (subscriber != null) {
-            subscriber.excludeFromTimings(untilSeconds);
-        }
-    }
-
-    void endStreams() {
-        fullSubscribers.values().forEach(FullSubscriber::endStreams);
-    }
-
-    private void subscribeMarkets(Trader trader, Subscriber subscriber, int marketCount) {
-        SplittableRandom random = plan.getStreams().createStream(Purpose.SUBSCRIPTIONS, trader.getClientIndex());
+    void subscribeMarkets(int clientIndex, Subscriber subscriber, int marketCount) {
+        SplittableRandom random = plan.getStreams().createStream(Purpose.SUBSCRIPTIONS, clientIndex);
         int[] ownIndexes = markets.drawDistinctIndexes(marketCount, -1, random);
         IntStream.of(ownIndexes).forEach(subscriber::subscribeMarket);
         int followedIndex = -1;

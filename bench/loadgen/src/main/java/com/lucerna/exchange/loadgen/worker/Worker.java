@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Runs one worker's share of a workload on several load threads and one thread of observers. */
+/** Runs one worker's share of a workload on several load threads, one thread for the full feeds and one of observers. */
 public final class Worker {
     /** Subscriptions start this long before time 0, when every worker must have finished its preload. */
     public static final double LEAD_SECONDS = 3;
@@ -38,6 +38,7 @@ public final class Worker {
     private final AtomicLong preloadedCount = new AtomicLong();
     private final RegistryTransfers transfers;
     private final Observers observers;
+    private final FeedHandlers feedHandlers;
     private final WebLoad webLoad;
     private volatile Stage stage = Stage.WAITING_FOR_SETUP;
 
@@ -47,13 +48,17 @@ public final class Worker {
         this.workerIndex = workerIndex;
         RunPlan plan = context.plan();
         transfers = new RegistryTransfers(context, HttpRegistry.createClient(context.deployment()));
-        var services = new WorkerServices(new BestPrices(plan), new FeedLatencyProbe(), transfers, preloadedCount);
+        var feedThread = new ClientThread("market-data", context, /* isCpuPlacementEnabled= */ false);
+        var feedLatency = new FeedLatencyProbe();
+        feedHandlers = new FeedHandlers(feedThread, feedLatency);
+        var services = new WorkerServices(new BestPrices(plan), feedLatency, feedHandlers, transfers, preloadedCount);
         int[] clientIndexes = plan.listWorkerClients(workerIndex);
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
             threads.add(new ClientThread("load-" + threadIndex, context, isCpuPlacementEnabled));
             groups.add(new LoadGroup(
                     threads.getLast(), services, plan.selectClients(clientIndexes, threadIndex, threadCount)));
         }
+        threads.add(feedThread);
         threads.add(new ClientThread("observers", context, /* isCpuPlacementEnabled= */ false));
         observers = new Observers(threads.getLast(), services, workerIndex);
         webLoad = new WebLoad(context, workerIndex, isCpuPlacementEnabled);
@@ -109,10 +114,12 @@ public final class Worker {
     private void offerLoad() {
         waitUntil(-LEAD_SECONDS);
         CompletableFuture<Boolean> observersStarted = threads.getLast().submitTask(observers::startObserving);
+        CompletableFuture<Boolean> feedsStarted =
+                feedHandlers.startHandlers(context.plan().listWorkerClients(workerIndex));
         runOnGroups(LoadGroup::startLoad);
         CompletableFuture<Boolean> webLoadEnded = webLoad.startLoad();
         transfers.startClaiming();
-        waitFor(observersStarted, STALL_TIMEOUT_SECONDS);
+        waitFor(Futures.joinAll(Stream.of(observersStarted, feedsStarted)), STALL_TIMEOUT_SECONDS);
         stage = Stage.RUNNING;
         waitUntil(context.getWorkload().getDurationSeconds());
         stage = Stage.DRAINING;
@@ -128,6 +135,7 @@ public final class Worker {
             waitFor(
                     observerThread.submitTask(() -> observers.finishObserving(lastDepositNumber)),
                     STALL_TIMEOUT_SECONDS);
+            waitFor(feedHandlers.endStreams(), STALL_TIMEOUT_SECONDS);
             runOnGroups(LoadGroup::auditAccounts);
             runOnGroups(LoadGroup::logOutTraders);
             waitFor(observerThread.submitTask(observers::recordFinalState), STALL_TIMEOUT_SECONDS);

@@ -6,4 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What the threads of one worker share. Every component is thread-safe. */
 record WorkerServices(
-        BestPrices bestPrices, FeedLatencyProbe feedLatency, RegistryTransfers transfers, AtomicLong preloadedCount) {}
+        BestPrices bestPrices,
+        FeedLatencyProbe feedLatency,
+        FeedHandlers feedHandlers,
+        RegistryTransfers transfers,
+        AtomicLong preloadedCount) {}
