@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class TopologyTest {
     @ParameterizedTest(name = "operators={0} traders={1} cores={2}")
     @CsvSource({
-        "3, 40000, 32, 4, 2, 4, 2, true",
-        "5, 40000, 32, 3, 2, 3, 2, true",
-        "3,  1000, 32, 2, 4, 1, 8, true",
+        "3, 40000, 32, 4, 3, 4, 2, true",
+        "5, 40000, 32, 3, 3, 3, 2, true",
+        "3,  1000, 32, 2, 6, 1, 8, true",
         "5, 40000,  2, 3, 1, 3, 1, false"
     })
     void dividesTheCoresThatTheOperatorsLeave(
