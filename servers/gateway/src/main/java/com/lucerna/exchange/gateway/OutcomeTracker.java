@@ -48,6 +48,9 @@ final class OutcomeTracker {
         }
         parts.output().send(client, buffer, offset, length);
         parts.metrics().results.increment();
+        if (result.workCount() > 0) {
+            client.getBudget().orders().acquireOnCredit(result.workCount(), parts.getTimeNs());
+        }
         if (client.nextResultSequence++ == client.headLastSequence) {
             completeHeadEntry(client);
         }

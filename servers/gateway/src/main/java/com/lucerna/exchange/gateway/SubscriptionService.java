@@ -88,7 +88,7 @@ final class SubscriptionService {
 
     static void cancelAll(ClientConnection client) {
         if (client.subscriptions != null) {
-            client.subscriptions.values().forEach(entry -> cancelEntry(client, entry));
+            client.subscriptions.values().forEach(SubscriptionService::cancelEntry);
             client.subscriptions = null;
         }
     }
@@ -96,11 +96,11 @@ final class SubscriptionService {
     private static void cancelSubscription(ClientConnection client, FeedKind feed, int marketId) {
         Entry entry = client.subscriptions == null ? null : client.subscriptions.remove(getKey(feed, marketId));
         if (entry != null) {
-            cancelEntry(client, entry);
+            cancelEntry(entry);
         }
     }
 
-    private static void cancelEntry(ClientConnection client, Entry entry) {
+    private static void cancelEntry(Entry entry) {
         entry.subscription().cancel();
         entry.budget().release(entry.cost());
     }

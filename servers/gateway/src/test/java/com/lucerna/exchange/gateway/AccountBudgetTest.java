@@ -1,6 +1,8 @@
 package com.lucerna.exchange.gateway;
 
 import static com.lucerna.exchange.gateway.TestMessages.ORDER;
+import static com.lucerna.exchange.gateway.TestMessages.CANCEL;
+import static com.lucerna.exchange.gateway.TestMessages.REDUCE_ONLY_ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,5 +86,32 @@ class AccountBudgetTest {
         light.subscribe(FeedKind.MARKET, 0);
         assertThat(heavy.takeReceived()).containsExactly("MARKET REJECTED 0");
         assertThat(light.takeReceived()).isEmpty();
+    }
+
+    @Test
+    void matchStepsUseUpTheOrderRateAndLeaveCancelsAlone() {
+        fixture.leader.workCount = 512;
+        heavy.sendRequests(1, ORDER, ORDER, ORDER, ORDER);
+        fixture.leader.sendResults(heavy, 1, 2, 3, 4);
+        heavy.takeReceived();
+        fixture.leader.takeReceived();
+
+        heavy.sendRequests(5, ORDER, CANCEL, REDUCE_ONLY_ORDER);
+        light.sendRequests(1, ORDER);
+        assertThat(heavy.takeReceived()).containsExactly("refused 5 RATE_LIMITED retry=1053");
+        assertThat(fixture.leader.takeReceived()).containsExactly("requests 6-7 after 4", "requests 1 after 0");
+    }
+
+    @Test
+    void reduceOnlyOrdersCannotCauseUnlimitedWork() {
+        fixture.leader.workCount = 512;
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            heavy.sendRequests(sequence, REDUCE_ONLY_ORDER);
+            fixture.leader.sendResults(heavy, sequence);
+        }
+        assertThat(heavy.takeReceived()).hasSize(20).endsWith("result 20");
+
+        heavy.sendRequests(21, REDUCE_ONLY_ORDER, CANCEL);
+        assertThat(heavy.takeReceived()).containsExactly("refused 21 RATE_LIMITED retry=9241");
     }
 }

@@ -43,6 +43,7 @@ final class TestOperator {
     boolean isFrozen;
     MemoryLink orderLink;
     long lastLoginId;
+    int workCount;
     private final List<String> received = new ArrayList<>();
     private final List<Long> queryIds = new ArrayList<>();
 
@@ -118,7 +119,8 @@ final class TestOperator {
                     new ResultEncoder(),
                     result -> result.sessionId(client.sessionId)
                             .connectionId(client.connectionId)
-                            .sequence(sequence)));
+                            .sequence(sequence)
+                            .workCount(workCount)));
         }
     }
 
