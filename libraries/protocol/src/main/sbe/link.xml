@@ -139,6 +139,12 @@
     <data name="records" id="2" type="LongBytes" semanticType="EVENT_RECORDS"/>
   </sbe:message>
 
+  <!-- Sent every second: the rate of executed requests, and the number of shards that they came from. -->
+  <sbe:message name="ClusterLoad" id="196" sinceVersion="2">
+    <field name="requestsPerSecond" id="1" type="int64"/>
+    <field name="shardCount" id="2" type="int32"/>
+  </sbe:message>
+
   <!-- ===== Peer port, within one cluster. Raft's own messages share the link ===== -->
   <!-- The first frame of a link, then every 50 ms. canLead: the sender has a current state and log space. -->
   <sbe:message name="PeerStatus" id="200">

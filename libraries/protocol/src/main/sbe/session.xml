@@ -137,4 +137,8 @@
     <field name="reason" id="1" type="CloseReason"/>
     <data name="message" id="2" type="ShortText"/>
   </sbe:message>
+  <!-- This busy session shares a thread with more than its share of the load. The client may move as after Draining.
+       Otherwise nothing changes. -->
+  <sbe:message name="Rebalance" id="165" sinceVersion="2">
+  </sbe:message>
 </sbe:messageSchema>

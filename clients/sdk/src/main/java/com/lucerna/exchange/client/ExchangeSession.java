@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.LogoutEncoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.RebalanceDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -387,6 +388,7 @@ public final class ExchangeSession {
                 logTimeOffsetMs = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
                                 .timeMs()
                         - lastReceiveMs;
+            case RebalanceDecoder.TEMPLATE_ID -> connector.preferNextGateway();
             case DrainingDecoder.TEMPLATE_ID -> connector.handleDraining();
             case ClosingDecoder.TEMPLATE_ID -> connector.handleClosing(buffer, offset);
             default -> {}

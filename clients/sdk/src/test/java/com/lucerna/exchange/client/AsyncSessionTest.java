@@ -21,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.RebalanceEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
@@ -39,6 +40,8 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AsyncSessionTest {
     private static final int WINDOW_SIZE = 4;
@@ -171,10 +174,11 @@ final class AsyncSessionTest {
         assertThat(network.links).hasSize(2);
     }
 
-    @Test
-    void leavesDrainingGatewayOnlyAfterTheNextLogin() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesDrainingOrBusyGatewayOnlyAfterTheNextLogin(boolean isDraining) {
         ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
-        first.deliver(new DrainingEncoder(), _ -> {});
+        first.deliver(isDraining ? new DrainingEncoder() : new RebalanceEncoder(), _ -> {});
         advanceTime(1);
         submitCancels(1);
         assertThat(takeRequests(first)).hasSize(1);

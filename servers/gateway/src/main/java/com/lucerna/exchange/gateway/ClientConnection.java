@@ -78,6 +78,11 @@ final class ClientConnection implements FeedSink {
     long headLastSequence;
     int outOfOrderCount;
 
+    // SessionBalancer
+    long loadIntervalStartNs;
+    int intervalRequestCount;
+    boolean isAskedToRebalance;
+
     // ReadService
     int pendingReadCount;
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.gateway.feed.ClusterLoad;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
@@ -52,6 +53,7 @@ public final class GatewayShard implements Agent {
 
     private final OutcomeTracker outcomes;
     private final ReadService reads;
+    private final SessionBalancer balancer;
 
     private long nextTickNs;
     private long lastConnectedNs;
@@ -78,7 +80,8 @@ public final class GatewayShard implements Agent {
         feeds = new ShardFeeds(gateway, linkContext, cluster, random, clusterListener);
         var parts = new ShardParts(clock, metrics, cluster, queue, sender, admission, throttle, clients, output);
         sessions = new SessionService(gateway, parts, random, this::releaseConnection);
-        var intake = new RequestIntake(parts);
+        balancer = new SessionBalancer(output, nextTickNs);
+        var intake = new RequestIntake(parts, balancer);
         outcomes = new OutcomeTracker(parts, settings);
         reads = new ReadService(parts, feeds.getOperatorFeeds());
         var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clock);
@@ -164,6 +167,8 @@ public final class GatewayShard implements Agent {
         feeds.pollTimers(nowNs, clients.isDraining());
         clients.pollTimers(nowNs);
         throttle.pollTimers(nowNs);
+        ClusterLoad load = feeds.getOperatorFeeds().getClusterLoad();
+        balancer.pollTimers(nowNs, load);
         if (isDrainRequested) {
             continueDrain(nowNs);
         }

@@ -33,6 +33,7 @@ final class RequestIntake {
 
     private final ShardParts parts;
     private final InputQueue queue;
+    private final SessionBalancer balancer;
     private final RequestsInputEncoder inputEncoder = new RequestsInputEncoder();
     private final Verdict normal = new Verdict();
     private final Verdict riskReducing = new Verdict();
@@ -45,7 +46,8 @@ final class RequestIntake {
 
     private int matchingCount;
 
-    RequestIntake(ShardParts parts) {
+    RequestIntake(ShardParts parts, SessionBalancer balancer) {
+        this.balancer = balancer;
         this.parts = parts;
         queue = parts.queue();
     }
@@ -205,6 +207,7 @@ final class RequestIntake {
         client.tailEntry = entry;
         client.lastForwardedSequence = Math.max(client.lastForwardedSequence, lastSequence);
         parts.metrics().forwardedRequests.add(commandCount);
+        balancer.countRequests(client, commandCount);
         parts.admission().addUnanswered(client, commandCount);
     }
 }

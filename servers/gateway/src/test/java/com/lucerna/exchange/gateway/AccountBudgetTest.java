@@ -1,7 +1,7 @@
 package com.lucerna.exchange.gateway;
 
-import static com.lucerna.exchange.gateway.TestMessages.ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.CANCEL;
+import static com.lucerna.exchange.gateway.TestMessages.ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.REDUCE_ONLY_ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;

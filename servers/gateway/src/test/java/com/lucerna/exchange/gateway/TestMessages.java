@@ -23,6 +23,7 @@ import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.RebalanceDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
@@ -79,6 +80,7 @@ final class TestMessages {
         return switch (Messages.getTemplateId(buffer, offset)) {
             case HelloDecoder.TEMPLATE_ID -> "hello";
             case HeartbeatDecoder.TEMPLATE_ID -> "heartbeat";
+            case RebalanceDecoder.TEMPLATE_ID -> "rebalance";
             case DrainingDecoder.TEMPLATE_ID -> "draining";
             case ShardLostInputDecoder.TEMPLATE_ID -> "shard lost";
             case LoginInputDecoder.TEMPLATE_ID -> "login";

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.ClusterLoadDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
@@ -58,6 +59,7 @@ public final class Feeds {
     private @Nullable FeedSource source;
     private @Nullable FeedSource selectedSource;
     private @Nullable SourceLinks nextLinks;
+    private ClusterLoad clusterLoad = ClusterLoad.UNKNOWN;
     private long lastWorkingNs;
     private long nextSelectionNs;
 
@@ -101,6 +103,10 @@ public final class Feeds {
     /** Sends a query that reads some verified position. {@code queryId} must be positive. */
     public void sendQuery(long queryId, int accountId, byte[] query) {
         bulkChannel.sendQuery(queryId, accountId, query);
+    }
+
+    public ClusterLoad getClusterLoad() {
+        return clusterLoad;
     }
 
     public void flush() {
@@ -272,6 +278,10 @@ public final class Feeds {
             switch (templateId) {
                 case StreamRecordsDecoder.TEMPLATE_ID ->
                     onRecords(link, channel, wrapDecoder(recordsDecoder, buffer, offset));
+                case ClusterLoadDecoder.TEMPLATE_ID -> {
+                    var load = wrapDecoder(new ClusterLoadDecoder(), buffer, offset);
+                    clusterLoad = new ClusterLoad(load.requestsPerSecond(), load.shardCount());
+                }
                 case StreamStartDecoder.TEMPLATE_ID -> onStart(channel, wrapDecoder(startDecoder, buffer, offset));
                 case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
                 default -> {

@@ -10,6 +10,7 @@ import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.sbe.ClusterLoadEncoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
@@ -59,6 +60,7 @@ public final class FeedAgent extends FrameListener implements Agent {
     private final LinkQueryDecoder queryDecoder = new LinkQueryDecoder();
     private final LogEntry entry = new LogEntry();
     private final Counter executedRequests;
+    private final LoadMeter loadMeter;
     private ServingStatus status;
     private long nextStatusNs;
     private long timeMs;
@@ -87,6 +89,7 @@ public final class FeedAgent extends FrameListener implements Agent {
         executedRequests = metrics.createCounter("executed_requests", "Client requests executed, live or replayed");
         status = ServingStatus.createInitial(spec.getGeneration());
         nextStatusNs = clock.nanoTime();
+        loadMeter = new LoadMeter(nextStatusNs);
     }
 
     public void startListening() {
@@ -141,7 +144,7 @@ public final class FeedAgent extends FrameListener implements Agent {
 
     private void publishSlot(Slot slot) {
         if (slot.hasEffect) {
-            executedRequests.add(RequestCounter.countRequests(entry.wrap(slot.getInput(), 0, slot.inputLength)));
+            executedRequests.add(loadMeter.countRequests(entry.wrap(slot.getInput(), 0, slot.inputLength)));
         }
         if (!slot.isVerified) {
             unverifiedSlotCount = pipeline.getPublishedCount() + 1;
@@ -196,6 +199,10 @@ public final class FeedAgent extends FrameListener implements Agent {
         for (int i = 0; i < links.size(); i++) {
             links.get(i).sendRecords(router.getPosition());
             sendStatus(links.get(i).getLink());
+        }
+        if (loadMeter.isReportDue(nowNs)) {
+            ClusterLoadEncoder report = loadMeter.encodeReport(writer.begin(new ClusterLoadEncoder()), nowNs);
+            links.forEach(feedLink -> writer.send(feedLink.getLink(), report));
         }
         return links.size();
     }
