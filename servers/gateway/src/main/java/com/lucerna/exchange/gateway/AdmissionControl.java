@@ -39,10 +39,17 @@ final class AdmissionControl {
     private final InputQueue queue;
     private final InputSender sender;
     private final ClusterLinks cluster;
+    private final OverloadControl overload;
     private final long holdTimeoutNs;
     private final long maxQueueDelayNs;
 
-    AdmissionControl(GatewaySettings settings, InputQueue queue, InputSender sender, ClusterLinks cluster) {
+    AdmissionControl(
+            GatewaySettings settings,
+            InputQueue queue,
+            InputSender sender,
+            ClusterLinks cluster,
+            OverloadControl overload) {
+        this.overload = overload;
         this.queue = queue;
         this.sender = sender;
         this.cluster = cluster;
@@ -103,7 +110,7 @@ final class AdmissionControl {
 
     /** Returns why the cluster cannot take commands of this class now, or null if it can. */
     @Nullable
-    RefusalReason findRefusalReason(CommandClass commandClass, long nowNs) {
+    RefusalReason findRefusalReason(ClientConnection client, CommandClass commandClass, long nowNs) {
         if (isMajorityLost()) {
             return getNoLeaderReason();
         }
@@ -118,11 +125,21 @@ final class AdmissionControl {
         if (leader.getAdmission() == Admission.NONE || (isNormal && leader.getAdmission() != Admission.ALL)) {
             return leader.isDiskFull() ? RefusalReason.DISK_FULL : RefusalReason.OVERLOADED;
         }
-        return isNormal && sender.getQueueDelayNs(nowNs) > maxQueueDelayNs ? RefusalReason.OVERLOADED : null;
+        return isNormal
+                        && (overload.shouldRefuse(
+                                        client.getBudget().unansweredCount().get(), nowNs)
+                                || sender.getQueueDelayNs(nowNs) > maxQueueDelayNs)
+                ? RefusalReason.OVERLOADED
+                : null;
     }
 
     /** Counts requests that were forwarded or, with a negative {@code requestCount}, that await a result no longer. */
     void addUnanswered(ClientConnection client, int requestCount) {
         client.getBudget().unansweredCount().addAndGet(requestCount);
+        overload.addUnanswered(requestCount);
+    }
+
+    void recordLatency(long latencyNs) {
+        overload.recordLatency(latencyNs);
     }
 }

@@ -44,6 +44,7 @@ public final class GatewayShard implements Agent {
     private final ClusterLinks cluster;
     private final InputQueue queue;
     private final InputSender sender;
+    private final OverloadControl overload;
     private final AdmissionControl admission;
     private final InputThrottle throttle = new InputThrottle();
     private final ClientOutput output;
@@ -74,7 +75,8 @@ public final class GatewayShard implements Agent {
         cluster = new ClusterLinks(linkContext, gateway.getDirectory(), gateway.getWatermarkStore(), clusterListener);
         queue = new InputQueue(settings);
         sender = new InputSender(shardId, queue, cluster, metrics, nextTickNs);
-        admission = new AdmissionControl(settings, queue, sender, cluster);
+        overload = new OverloadControl(nextTickNs);
+        admission = new AdmissionControl(settings, queue, sender, cluster, overload);
         output = new ClientOutput(clock, metrics, this::checkClientQueue);
         clients = new ClientTable(settings, output, cluster, metrics, this::closeConnection, this::revalidateSession);
         feeds = new ShardFeeds(gateway, linkContext, cluster, random, clusterListener);
@@ -169,6 +171,7 @@ public final class GatewayShard implements Agent {
         throttle.pollTimers(nowNs);
         ClusterLoad load = feeds.getOperatorFeeds().getClusterLoad();
         balancer.pollTimers(nowNs, load);
+        overload.pollTimers(nowNs, load, balancer.getRequestsPerSecond());
         if (isDrainRequested) {
             continueDrain(nowNs);
         }

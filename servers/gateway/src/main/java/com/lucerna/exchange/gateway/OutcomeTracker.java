@@ -57,7 +57,9 @@ final class OutcomeTracker {
     }
 
     private void completeHeadEntry(ClientConnection client) {
-        parts.metrics().resultLatencyNs.recordValue(parts.getTimeNs() - queue.getReceiveTimeNs(client.headEntry));
+        long latencyNs = parts.getTimeNs() - queue.getReceiveTimeNs(client.headEntry);
+        parts.metrics().resultLatencyNs.recordValue(latencyNs);
+        parts.admission().recordLatency(latencyNs);
         finishEntry(client, client.headEntry, InputQueue.DONE);
         client.outOfOrderCount = 0;
         client.headEntry = queue.getNextOfConnection(client.headEntry);

@@ -62,13 +62,19 @@ final class RequestIntake {
 
         classifyCommands(client, buffer, listOffset, firstSequence, commandCount);
         long nowNs = parts.getTimeNs();
-        decide(normal, AdmissionControl.CommandClass.NORMAL, client.getBudget().orders(), nowNs);
         decide(
+                client,
+                normal,
+                AdmissionControl.CommandClass.NORMAL,
+                client.getBudget().orders(),
+                nowNs);
+        decide(
+                client,
                 riskReducing,
                 AdmissionControl.CommandClass.RISK_REDUCING,
                 client.getBudget().cancels(),
                 nowNs);
-        decide(privileged, AdmissionControl.CommandClass.PRIVILEGED, null, nowNs);
+        decide(client, privileged, AdmissionControl.CommandClass.PRIVILEGED, null, nowNs);
         if (resend.tokenCount > 0) {
             if (!queue.hasRoom()) {
                 parts.clients().close(client, CloseReason.SESSION_LOST, "the gateway has no room for resent requests");
@@ -165,11 +171,15 @@ final class RequestIntake {
     }
 
     private void decide(
-            Verdict verdict, AdmissionControl.CommandClass commandClass, @Nullable TokenBucket bucket, long nowNs) {
+            ClientConnection client,
+            Verdict verdict,
+            AdmissionControl.CommandClass commandClass,
+            @Nullable TokenBucket bucket,
+            long nowNs) {
         if (verdict.tokenCount == 0) {
             return;
         }
-        verdict.reason = parts.admission().findRefusalReason(commandClass, nowNs);
+        verdict.reason = parts.admission().findRefusalReason(client, commandClass, nowNs);
         verdict.retryAfterMs = AdmissionControl.DEFAULT_RETRY_AFTER_MS;
         long waitNs = verdict.reason == null && bucket != null ? bucket.tryAcquire(verdict.tokenCount, nowNs) : 0;
         if (waitNs > 0) {

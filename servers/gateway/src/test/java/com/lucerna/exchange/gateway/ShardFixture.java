@@ -51,6 +51,15 @@ final class ShardFixture {
     }
 
     ShardFixture(Watermark watermark, int gatewayIndex, List<FeedSource> relays, ExchangeHistory history) {
+        this(watermark, gatewayIndex, relays, history, GatewaySettings.SMALL);
+    }
+
+    private ShardFixture(
+            Watermark watermark,
+            int gatewayIndex,
+            List<FeedSource> relays,
+            ExchangeHistory history,
+            GatewaySettings settings) {
         savedWatermark = watermark;
         List<ClusterEndpoints> clusters = new ArrayList<>();
         for (int generation = 1; generation <= 2; generation++) {
@@ -79,7 +88,7 @@ final class ShardFixture {
                 gatewayIndex,
                 address,
                 List.of(MASTER_SECRET, PREVIOUS_MASTER_SECRET),
-                GatewaySettings.SMALL,
+                settings,
                 () -> clusters,
                 store,
                 new Metrics());
@@ -99,7 +108,14 @@ final class ShardFixture {
     }
 
     static ShardFixture createStarted(int gatewayIndex, List<FeedSource> relays) {
-        var fixture = new ShardFixture(Watermark.NONE, gatewayIndex, relays);
+        return completeStart(new ShardFixture(Watermark.NONE, gatewayIndex, relays));
+    }
+
+    static ShardFixture createStarted(GatewaySettings settings) {
+        return completeStart(new ShardFixture(Watermark.NONE, 0, List.of(), ExchangeHistory.ORIGINAL, settings));
+    }
+
+    private static ShardFixture completeStart(ShardFixture fixture) {
         fixture.electLeader(0);
         assertThat(fixture.leader.takeReceived()).containsExactly("shard lost");
         fixture.leader.answerQueries();

@@ -1,0 +1,106 @@
+package com.lucerna.exchange.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.ClusterLoadEncoder;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader that executes 100 requests a millisecond, for an account with a varying rate and one with 1,000 a second. */
+class OverloadTest {
+    private static final int CAPACITY_PER_MS = 100;
+    private static final int BATCH_SIZE = 10;
+
+    private record Request(TestClient client, long sequence, int sendTimeMs) {}
+
+    private final ShardFixture fixture = ShardFixture.createStarted(GatewaySettings.DEFAULTS);
+    private final TestClient heavy = logIn(1);
+    private final TestClient light = logIn(2);
+    private final ArrayDeque<Request> backlog = new ArrayDeque<>();
+    private final Map<TestClient, Long> lastSequences = new HashMap<>();
+    private final Map<TestClient, Integer> refusedCounts = new HashMap<>();
+    private int nowMs;
+    private int maxLatencyMs;
+
+    private TestClient logIn(int accountId) {
+        fixture.accountId = accountId;
+        fixture.requestsPerSecond = 10_000_000;
+        return fixture.logIn(accountId, 0);
+    }
+
+    @BeforeEach
+    void reportEightShards() {
+        fixture.getFeedOperator()
+                .feedPort
+                .broadcast(TestMessages.encode(
+                        new ClusterLoadEncoder(),
+                        load -> load.requestsPerSecond(800_000).shardCount(8)));
+        runFor(50, 50, CAPACITY_PER_MS);
+    }
+
+    @Test
+    void refusesTheHeaviestAccountAndKeepsTheQueueShort() {
+        runFor(300, 150, CAPACITY_PER_MS);
+        assertThat(maxLatencyMs).isLessThan(80);
+        maxLatencyMs = 0;
+        refusedCounts.clear();
+
+        runFor(2_000, 150, CAPACITY_PER_MS);
+        assertThat(maxLatencyMs).isLessThan(20);
+        assertThat(refusedCounts).containsOnlyKeys(heavy);
+        assertThat(refusedCounts.get(heavy)).as("the excess, and no more").isBetween(101_000, 103_000);
+
+        refusedCounts.clear();
+        sendBatch(heavy, 256, TestMessages.CANCEL);
+        assertThat(refusedCounts).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 110, 190})
+    void refusesNothingForTheBacklogOfAStall(int stallMs) {
+        runFor(300, 150, CAPACITY_PER_MS);
+        runFor(200, 50, CAPACITY_PER_MS);
+        refusedCounts.clear();
+
+        runFor(stallMs, 80, 0);
+        runFor(1_500, 80, CAPACITY_PER_MS);
+        assertThat(refusedCounts).isEmpty();
+        assertThat(backlog).isEmpty();
+    }
+
+    private void runFor(int durationMs, int heavyRequestsPerMs, int resultsPerMs) {
+        for (int endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+            for (int count = 0; count < heavyRequestsPerMs; count += BATCH_SIZE) {
+                sendBatch(heavy, BATCH_SIZE, TestMessages.ORDER);
+            }
+            sendBatch(light, 1, TestMessages.ORDER);
+            fixture.leader.orderLink.flushedFrames.clear();
+            for (int count = 0; count < resultsPerMs && !backlog.isEmpty(); count++) {
+                Request request = backlog.removeFirst();
+                fixture.leader.sendResults(request.client, request.sequence);
+                maxLatencyMs = Math.max(maxLatencyMs, nowMs - request.sendTimeMs);
+            }
+            fixture.advance(1);
+        }
+    }
+
+    private void sendBatch(TestClient client, int count, byte[] command) {
+        long firstSequence = lastSequences.merge(client, (long) count, Long::sum) - count + 1;
+
+        client.sendRequests(firstSequence, Collections.nCopies(count, command).toArray(byte[][]::new));
+        if (client.takeReceived().stream().anyMatch(frame -> frame.contains("OVERLOADED"))) {
+            refusedCounts.merge(client, count, Integer::sum);
+        } else {
+            LongStream.range(firstSequence, firstSequence + count)
+                    .forEach(sequence -> backlog.add(new Request(client, sequence, nowMs)));
+        }
+        assertThat(client.link.isOpen()).isTrue();
+    }
+}
