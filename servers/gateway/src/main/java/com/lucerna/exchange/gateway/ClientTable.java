@@ -27,7 +27,7 @@ final class ClientTable {
     /** Spreads the logins that a drain or a revalidation of all sessions causes. */
     private static final long LOGIN_SPACING_NS = MICROSECONDS.toNanos(1_000);
 
-    /** The queue limit of each client while all queues together exceed theirs. */
+    /** The lowest queue limit of a client while all queues together exceed theirs. */
     private static final long PRESSURE_QUEUE_LIMIT_BYTES = 64 << 10;
 
     /** Closes a connection with an explanation. */
@@ -51,6 +51,7 @@ final class ClientTable {
     private long sweepStartNs;
     private int sweepSize;
     private long sweptQueueBytes;
+    private int longQueueCount;
     private long queueLimitBytes;
     private boolean isDraining;
     private long lastDrainNoticeNs;
@@ -168,10 +169,15 @@ final class ClientTable {
 
     private void startSweep(long nowNs) {
         metrics.clientQueueBytes.setValue(sweptQueueBytes);
+        // Under pressure only the queues above an equal share of the total are closed, and not a client with one burst.
         queueLimitBytes = sweptQueueBytes > settings.maxTotalClientQueueBytes()
-                ? PRESSURE_QUEUE_LIMIT_BYTES
+                ? Math.clamp(
+                        settings.maxTotalClientQueueBytes() / Math.max(1, longQueueCount),
+                        PRESSURE_QUEUE_LIMIT_BYTES,
+                        settings.maxClientQueueBytes())
                 : settings.maxClientQueueBytes();
         sweptQueueBytes = 0;
+        longQueueCount = 0;
         sweepStartNs = nowNs;
         nextLoginNs = nowNs;
         sweepSize = clients.size();
@@ -206,6 +212,8 @@ final class ClientTable {
             client.lastHeartbeatNs = nowNs;
             output.sendNotice(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
         }
-        sweptQueueBytes += checkQueue(client);
+        long queuedBytes = checkQueue(client);
+        sweptQueueBytes += queuedBytes;
+        longQueueCount += queuedBytes > PRESSURE_QUEUE_LIMIT_BYTES ? 1 : 0;
     }
 }

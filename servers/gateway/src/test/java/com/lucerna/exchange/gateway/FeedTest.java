@@ -313,4 +313,17 @@ class FeedTest {
         }
         return nextSequence;
     }
+
+    @Test
+    void keepsAClientWithOneBurstWhileSlowReadersExhaustTheMemory() {
+        TestClient bursting = subscribe(0);
+        List<TestClient> slowReaders =
+                IntStream.range(0, 20).mapToObj(_ -> subscribe(0)).toList();
+        slowReaders.forEach(client -> client.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes());
+        bursting.link.unreadBytes = 200_000;
+        fixture.advance(1_600);
+
+        assertThat(slowReaders).noneMatch(client -> client.link.isOpen());
+        assertThat(bursting.link.isOpen()).isTrue();
+    }
 }

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Feeds {
     private static final long SELECTION_INTERVAL_NS = MILLISECONDS.toNanos(5);
     private static final long SOURCE_TIMEOUT_NS = SECONDS.toNanos(1);
-    /** In a crash, events arrive at over 100 MB/s. Requests and results wait for each read of them. */
-    private static final int MAX_READ_BYTES = 64 << 10;
 
     /** Receives the replies to {@link #sendQuery}. */
     public interface QueryListener {
@@ -259,7 +257,7 @@ public final class Feeds {
             if (channel == null) {
                 return;
             }
-            link.limitReadBytes(MAX_READ_BYTES);
+
             streams.values().forEach(stream -> stream.onChannelOpen(channel));
             if (channel.equals(liveChannel)) {
                 fills.request();
