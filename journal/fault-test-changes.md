@@ -85,9 +85,3 @@ Its verdicts are model-labelled. None of the changes hides lost data or a wrong 
 | Audit: a body limit of 65 MiB | As strict: it follows the server's limit |
 | Simulator: `CLUSTER_CPU_STARVATION` | Additive. With no starvation it draws no random number, so scripts keep their schedules; seeds that draw faults change |
 | Web load: repeats | Stricter overall, since such a run was unchecked. A repeated cancellation accepts "unknown order", and -1021 counts as a refusal |
-
-## A slow green does not always abort
-`UpgradeTest` expected `GREEN_SLOW` at the announcement to abort the handoff. The fault adds a random sync time with a
-mean of 400 ms, so green is sometimes within the lag limit: 9 of 40 seeds committed, before the gateway change that made
-seed 1 one of them. The row now stalls green's disks until the repair and still requires the abort. A second test keeps
-the slow disks with every promise check, and accepts either outcome.

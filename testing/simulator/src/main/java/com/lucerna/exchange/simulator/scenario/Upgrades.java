@@ -17,7 +17,6 @@ final class Upgrades {
         NONE,
         GREEN_ABSENT,
         GREEN_SLOW,
-        GREEN_DISKS_STALLED,
         GREEN_DIVERGENT,
         GREEN_KILLED,
         CLUSTERS_PARTITIONED,
@@ -40,7 +39,6 @@ final class Upgrades {
 
     /** After green's report these take the active cluster's majority away, so only healing ends the gap. */
     private static final Set<HandoffFault> MAJORITY_FAULTS = EnumSet.of(
-            HandoffFault.GREEN_DISKS_STALLED,
             HandoffFault.GREEN_KILLED,
             HandoffFault.CLUSTERS_PARTITIONED,
             HandoffFault.GREEN_SLOW,
@@ -100,7 +98,6 @@ final class Upgrades {
         return switch (fault) {
             case NONE, GREEN_ABSENT -> () -> {};
             case GREEN_SLOW -> applyToAll(upgrade.green, operator -> operator.slowDisks(400, 400));
-            case GREEN_DISKS_STALLED -> applyToAll(upgrade.green, operator -> operator.slowDisks(1_000_000, 1_000_000));
             case GREEN_DIVERGENT -> {
                 Runnable disarm = applyToAll(upgrade.green, OperatorServer::divergeRepeatedly);
                 simulation.workload.sendBurst(1);

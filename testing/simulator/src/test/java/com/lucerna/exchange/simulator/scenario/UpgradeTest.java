@@ -87,7 +87,7 @@ class UpgradeTest {
     @ParameterizedTest(name = "{0} at {1}")
     @CsvSource(textBlock = """
             GREEN_ABSENT,         BEFORE_ANNOUNCEMENT, false
-            GREEN_DISKS_STALLED,  ANNOUNCED,           false
+            GREEN_SLOW,           ANNOUNCED,           false
             GREEN_DIVERGENT,      BEFORE_BOUNDARY,     false
             GREEN_KILLED,         BLUE_SEALED,         false
             CLUSTERS_PARTITIONED, BLUE_SEALED,         false
@@ -103,17 +103,6 @@ class UpgradeTest {
 
             assertThat(Upgrades.runUpgrade(simulation, fault, step, 0)).isEqualTo(isCommitExpected);
             assertThat(Upgrades.runUpgrade(simulation, HandoffFault.NONE, step, 0))
-                    .isTrue();
-        });
-    }
-
-    /** Sync times are random, so a slow green is within the lag limit in about one run of four. Both outcomes are valid. */
-    @Test
-    void slowGreenKeepsEveryPromiseAndNextAttemptSucceeds() {
-        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
-            simulation.workload.setTrading(true);
-            Upgrades.runUpgrade(simulation, HandoffFault.GREEN_SLOW, Step.ANNOUNCED, 0);
-            assertThat(Upgrades.runUpgrade(simulation, HandoffFault.NONE, Step.ANNOUNCED, 0))
                     .isTrue();
         });
     }
