@@ -58,6 +58,9 @@ public final class ClientThread implements AutoCloseable {
         /** Sends what is due, and returns the number of arrivals. */
         int sendDueMessages();
 
+        /** Prepares one arrival that is due soon, and returns 1, or returns 0 if there is none. */
+        int drawAhead();
+
         /** Returns the time of the next arrival, since time 0. */
         long getNextArrivalNs();
     }
@@ -209,7 +212,8 @@ public final class ClientThread implements AutoCloseable {
                 timers.remove().action.run();
                 workCount++;
             }
-            return workCount + group.doWork();
+            workCount += group.doWork();
+            return workCount == 0 && sender != null ? sender.drawAhead() : workCount;
         }
 
         @Override

@@ -150,7 +150,7 @@ public final class Preloader {
             for (int index = 0; index < orderCount; index++) {
                 orderAdder.accept((trader.clientIndex + initialCount + index) % 2 == 0);
             }
-            trader.submitBatch();
+            trader.submitFrame(context.batch.getFrame());
             return trader.waitUntilIdle().thenCompose(_ -> {
                 int placedCount = trader.getOrderCount() - initialCount;
                 preloadedCount.addAndGet(placedCount);

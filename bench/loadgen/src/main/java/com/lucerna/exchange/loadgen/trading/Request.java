@@ -43,6 +43,12 @@ final class Request {
         words[offset + 5] = newTerms;
     }
 
+    static void setPositionAtSend(long[] words, int requestCount, long position) {
+        for (int index = 0; index < requestCount; index++) {
+            words[index * WORD_COUNT + 2] = position;
+        }
+    }
+
     void readFrom(long[] words, int offset) {
         long header = words[offset];
         kind = KINDS[(int) header & 0xFF];

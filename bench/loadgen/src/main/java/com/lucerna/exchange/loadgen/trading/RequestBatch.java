@@ -1,13 +1,10 @@
 package com.lucerna.exchange.loadgen.trading;
 
-import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.checker.OrderTerms;
-import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.loadgen.workload.Flow.OrderKind;
-import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 
@@ -16,16 +13,24 @@ final class RequestBatch {
     /** The request being drawn. The caller sets its time, phase and target before it adds the request. */
     final Request request = new Request();
 
-    final Commands commands = new Commands();
-    final long[] words = new long[Limits.MAX_COMMANDS_PER_FRAME * Request.WORD_COUNT];
+    private DrawnFrame frame = new DrawnFrame();
 
     private final OrderRequest order = new OrderRequest();
     private final RunPlan plan;
-    private final HistoryChecker history;
 
     RequestBatch(ClientThread thread) {
         plan = thread.getContext().plan();
-        history = thread.getHistory();
+    }
+
+    DrawnFrame getFrame() {
+        return frame;
+    }
+
+    /** Returns the frame drawn so far, and continues with {@code emptyFrame}. */
+    DrawnFrame replaceFrame(DrawnFrame emptyFrame) {
+        DrawnFrame drawn = frame;
+        frame = emptyFrame;
+        return drawn;
     }
 
     void addOrder(int listIndex, int marketIndex, long terms, OrderKind kind) {
@@ -33,7 +38,7 @@ final class RequestBatch {
         request.listIndex = listIndex;
         request.newTerms = terms;
         describeRequest(Request.Kind.PLACE, kind == OrderKind.REDUCE_ONLY);
-        commands.placeOrder(order.setLimit(
+        frame.commands.placeOrder(order.setLimit(
                         plan.getMarketId(marketIndex),
                         OrderTerms.isBuy(terms) ? Side.BUY : Side.SELL,
                         OrderTerms.getPriceTicks(terms),
@@ -45,19 +50,19 @@ final class RequestBatch {
 
     void addCancel(Request.Kind kind) {
         describeRequest(kind, true);
-        commands.cancelOrder(request.orderId);
+        frame.commands.cancelOrder(request.orderId);
     }
 
     void addAmend(Request.Kind kind, long newTerms) {
         request.newTerms = newTerms;
         describeRequest(kind, false);
-        commands.amendOrder(request.orderId, OrderTerms.getPriceTicks(newTerms), OrderTerms.getQuantityLots(newTerms));
+        frame.commands.amendOrder(
+                request.orderId, OrderTerms.getPriceTicks(newTerms), OrderTerms.getQuantityLots(newTerms));
     }
 
     private void describeRequest(Request.Kind kind, boolean isRiskReducing) {
         request.kind = kind;
         request.isRiskReducing = isRiskReducing;
-        request.positionAtSend = history.getAcknowledgedPosition();
-        request.writeTo(words, commands.getCount() * Request.WORD_COUNT);
+        frame.describeRequest(request);
     }
 }

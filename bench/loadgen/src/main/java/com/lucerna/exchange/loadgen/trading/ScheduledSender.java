@@ -1,10 +1,14 @@
 package com.lucerna.exchange.loadgen.trading;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.lucerna.exchange.loadgen.plan.ArrivalSchedule;
 import com.lucerna.exchange.loadgen.result.Count;
 import com.lucerna.exchange.loadgen.result.Timing;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.protocol.Limits;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,20 +16,24 @@ import java.util.stream.Stream;
 
 /**
  * Sends each trader's messages at their scheduled times, whatever the replies do. The traders form a binary heap by
- * next arrival. It allocates nothing.
+ * next arrival. While nothing is due, it draws the next messages ahead, so that drawing does not count as latency in a burst.
  */
 public final class ScheduledSender implements ClientThread.Sender {
     /** Bounds the time for which a backlog keeps the thread from its replies. */
-    private static final int MAX_ARRIVALS_PER_CYCLE = 2_048;
+    private static final int MAX_FRAMES_PER_CYCLE = 2_048;
+
+    private static final long MAX_LEAD_NS = MILLISECONDS.toNanos(10);
 
     private final TradingContext context;
     private final Trader[] traders;
     private final ArrivalSchedule[] schedules;
     private final long[] heapTimesNs;
     private final int[] heapTraders;
-    private final long[] sentTimesNs = new long[MAX_ARRIVALS_PER_CYCLE];
-    private final int[] sentMessageCounts = new int[MAX_ARRIVALS_PER_CYCLE];
-    private final int[] sentPhaseIndexes = new int[MAX_ARRIVALS_PER_CYCLE];
+    private final ArrayDeque<DrawnFrame> drawnFrames = new ArrayDeque<>();
+    private final ArrayDeque<DrawnFrame> emptyFrames = new ArrayDeque<>();
+    private final long[] sentTimesNs = new long[MAX_FRAMES_PER_CYCLE];
+    private final int[] sentMessageCounts = new int[MAX_FRAMES_PER_CYCLE];
+    private final int[] sentPhaseIndexes = new int[MAX_FRAMES_PER_CYCLE];
 
     public ScheduledSender(TradingContext context, List<Trader> traderList) {
         this.context = context;
@@ -48,26 +56,34 @@ public final class ScheduledSender implements ClientThread.Sender {
 
     @Override
     public long getNextArrivalNs() {
+        return drawnFrames.isEmpty() ? getNextUndrawnNs() : drawnFrames.getFirst().scheduledNs;
+    }
+
+    private long getNextUndrawnNs() {
         return heapTimesNs.length == 0 ? ArrivalSchedule.END_NS : heapTimesNs[0];
     }
 
     @Override
     public int sendDueMessages() {
         long nowNs = context.clock.getRunNs();
-        int arrivalCount = 0;
-        for (; arrivalCount < MAX_ARRIVALS_PER_CYCLE && getNextArrivalNs() <= nowNs; arrivalCount++) {
-            int traderIndex = heapTraders[0];
-            ArrivalSchedule schedule = schedules[traderIndex];
-            sentTimesNs[arrivalCount] = heapTimesNs[0];
-            sentPhaseIndexes[arrivalCount] = schedule.getPhaseIndex();
-            sentMessageCounts[arrivalCount] = sendArrival(traders[traderIndex], schedule, heapTimesNs[0]);
-            replaceFirst(schedule.advanceArrival(), traderIndex);
+        int frameCount = 0;
+        for (int step = 0; step < MAX_FRAMES_PER_CYCLE && getNextArrivalNs() <= nowNs; step++) {
+            if (drawnFrames.isEmpty()) {
+                drawArrival();
+            }
+            DrawnFrame frame = drawnFrames.poll();
+            if (frame != null) {
+                sentTimesNs[frameCount] = frame.scheduledNs;
+                sentPhaseIndexes[frameCount] = frame.phaseIndex;
+                sentMessageCounts[frameCount++] = sendFrame(frame);
+                emptyFrames.push(frame);
+            }
         }
-        if (arrivalCount > 0) {
+        if (frameCount > 0) {
             context.thread.flushSessions();
             // The lag ends after the last write of the cycle, which overstates that of the earlier writes.
             long sentNs = context.clock.getRunNs();
-            for (int index = 0; index < arrivalCount; index++) {
+            for (int index = 0; index < frameCount; index++) {
                 if (sentMessageCounts[index] > 0) {
                     context.recorder.recordTiming(
                             sentPhaseIndexes[index],
@@ -77,32 +93,62 @@ public final class ScheduledSender implements ClientThread.Sender {
                 }
             }
         }
-        return arrivalCount;
+        return frameCount;
+    }
+
+    @Override
+    public int drawAhead() {
+        if (getNextUndrawnNs() > context.clock.getRunNs() + MAX_LEAD_NS) {
+            return 0;
+        }
+        drawArrival();
+        return 1;
+    }
+
+    private void drawArrival() {
+        int traderIndex = heapTraders[0];
+        Trader trader = traders[traderIndex];
+        ArrivalSchedule schedule = schedules[traderIndex];
+        int drawnCount = schedule.drawMessageCount(trader.isMaker);
+        if (trader.isOffline()) {
+            context.recorder.addCount(schedule.getPhaseIndex(), Count.SKIPPED, Math.max(1, drawnCount));
+        } else {
+            context.generator.startArrival(heapTimesNs[0], schedule.getPhaseIndex());
+            if (drawnCount == 0) {
+                context.generator.addDeepQueueMessage(trader);
+            }
+            for (int index = 0; index < drawnCount; index++) {
+                if (context.batch.getFrame().commands.getCount() == Limits.MAX_COMMANDS_PER_FRAME) {
+                    finishFrame(trader);
+                }
+                context.generator.addMessage(trader);
+            }
+            finishFrame(trader);
+        }
+        replaceFirst(schedule.advanceArrival(), traderIndex);
+    }
+
+    private void finishFrame(Trader trader) {
+        DrawnFrame frame = context.batch.replaceFrame(emptyFrames.isEmpty() ? new DrawnFrame() : emptyFrames.pop());
+        frame.trader = trader;
+        trader.addDrawnFrames(1);
+        drawnFrames.add(frame);
     }
 
     /** Returns the number of messages sent. */
-    private int sendArrival(Trader trader, ArrivalSchedule schedule, long scheduledNs) {
-        int phaseIndex = schedule.getPhaseIndex();
-        int drawnCount = schedule.drawMessageCount(trader.isMaker);
-        int messageCount = Math.max(1, drawnCount);
-        if (trader.isOffline()) {
-            context.recorder.addCount(phaseIndex, Count.SKIPPED, messageCount);
-            return 0;
+    private int sendFrame(DrawnFrame frame) {
+        Trader trader = requireNonNull(frame.trader);
+        int messageCount = frame.commands.getCount();
+        boolean isSkipped = trader.isOffline();
+        if (isSkipped) {
+            context.recorder.addCount(frame.phaseIndex, Count.SKIPPED, messageCount);
+            trader.discardFrame(frame);
+        } else {
+            context.recorder.recordOffered(frame.phaseIndex, frame.scheduledNs, messageCount);
+            trader.submitFrame(frame);
         }
-        context.recorder.recordOffered(phaseIndex, scheduledNs, messageCount);
-
-        context.generator.startArrival(scheduledNs, phaseIndex);
-        if (drawnCount == 0) {
-            context.generator.addDeepQueueMessage(trader);
-        }
-        for (int index = 0; index < drawnCount; index++) {
-            if (context.batch.commands.getCount() == Limits.MAX_COMMANDS_PER_FRAME) {
-                trader.submitBatch();
-            }
-            context.generator.addMessage(trader);
-        }
-        trader.submitBatch();
-        return messageCount;
+        trader.addDrawnFrames(-1);
+        return isSkipped ? 0 : messageCount;
     }
 
     private void replaceFirst(long timeNs, int traderIndex) {

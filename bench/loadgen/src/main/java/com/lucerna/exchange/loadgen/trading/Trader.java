@@ -48,6 +48,7 @@ public final class Trader {
     private long untimedStartNs = Long.MAX_VALUE;
 
     private long untimedEndNs;
+    private int drawnFrameCount;
     private int offlineDepth;
     private int loginCount;
     private boolean isLoggedIn;
@@ -111,7 +112,7 @@ public final class Trader {
 
     /** Returns a future that completes when no order, cancel or amend is in flight. */
     public CompletableFuture<Boolean> waitUntilIdle() {
-        if (pending.getCount() == 0) {
+        if (pending.getCount() + drawnFrameCount == 0) {
             return Futures.createCompleted();
         }
         if (idle == null) {
@@ -183,23 +184,39 @@ public final class Trader {
                         Math.toIntExact(position.lots()));
     }
 
-    /** Submits the thread's batch, or counts it as refused if the SDK's queue is full. */
-    void submitBatch() {
-        RequestBatch batch = context.batch;
-        int requestCount = batch.commands.getCount();
+    /** Submits and empties a frame, or counts it as refused if the SDK's queue is full. */
+    void submitFrame(DrawnFrame frame) {
+        int requestCount = frame.commands.getCount();
+        Request.setPositionAtSend(
+                frame.words, requestCount, context.thread.getHistory().getAcknowledgedPosition());
         if (pending.getCount() == 0) {
-            waitStartNs = batch.request.scheduledNs;
+            waitStartNs = frame.scheduledNs;
         }
-        long firstSequence = session.getSession().submit(batch.commands);
+        long firstSequence = session.getSession().submit(frame.commands);
         if (firstSequence == ExchangeSession.NOT_SUBMITTED) {
             for (int index = 0; index < requestCount; index++) {
-                context.answered.readFrom(batch.words, index * Request.WORD_COUNT);
+                context.answered.readFrom(frame.words, index * Request.WORD_COUNT);
                 recordRefusal(context.answered, Refusal.QUEUE_FULL);
             }
             return;
         }
         pending.addRequests(
-                firstSequence, batch.words, requestCount, session.getSession().getPendingCount());
+                firstSequence, frame.words, requestCount, session.getSession().getPendingCount());
+    }
+
+    /** Empties a frame that was drawn before the trader went offline. */
+    void discardFrame(DrawnFrame frame) {
+        for (int index = 0; index < frame.commands.getCount(); index++) {
+            context.answered.readFrom(frame.words, index * Request.WORD_COUNT);
+            returnOrder(context.answered);
+        }
+        frame.commands.getList().clear();
+    }
+
+    /** Counts frames that are drawn and not yet submitted. Their orders are out of the inventory, as if in flight. */
+    void addDrawnFrames(int frameCount) {
+        drawnFrameCount += frameCount;
+        notifyIfIdle();
     }
 
     private void recordRefusal(Request request, Refusal refusal) {
@@ -211,7 +228,7 @@ public final class Trader {
     }
 
     /** Puts the order of a request that has no effect back into the inventory. */
-    void returnOrder(Request request) {
+    private void returnOrder(Request request) {
         if (request.kind == Request.Kind.CANCEL || request.kind == Request.Kind.AMEND) {
             inventory.addOrder(request.listIndex, request.orderId, request.oldTerms);
         }
@@ -345,7 +362,7 @@ public final class Trader {
 
     private void notifyIfIdle() {
         CompletableFuture<Boolean> waiter = idle;
-        if (waiter != null && pending.getCount() == 0) {
+        if (waiter != null && pending.getCount() + drawnFrameCount == 0) {
             idle = null;
             waiter.complete(true);
         }

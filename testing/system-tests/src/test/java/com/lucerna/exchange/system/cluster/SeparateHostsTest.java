@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Deploys and upgrades an exchange in which every server holds its own keys. */
 final class SeparateHostsTest {
     private static final String[] NODE_NAMES = {
-        "registry", "registry-mirror", "gateway-0",  "operator-1-0", "operator-1-1", "operator-1-2"
+        "registry", "registry-mirror", "gateway-0", "operator-1-0", "operator-1-1", "operator-1-2"
     };
 
     private SeparateHosts hosts;
