@@ -49,7 +49,8 @@ public final class MessageValidator {
     /** Returns whether the bytes are exactly one message of {@code role} that uses nothing after {@code maxVersion}. */
     public static boolean isValidRequest(
             MessageRole role, int maxVersion, DirectBuffer buffer, int offset, int length) {
-        return skipRequest(role, maxVersion, buffer, offset, length) == offset + length;
+        return RequestPatterns.matchesRequest(role, buffer, offset, length)
+                || skipRequest(role, maxVersion, buffer, offset, length) == offset + length;
     }
 
     /** Describes why a request is valid in no version of this release, or returns null if it is valid. */
@@ -66,7 +67,7 @@ public final class MessageValidator {
         }
     }
 
-    private static int skipRequest(MessageRole role, int maxVersion, DirectBuffer buffer, int offset, int length) {
+    static int skipRequest(MessageRole role, int maxVersion, DirectBuffer buffer, int offset, int length) {
         if (length < Messages.HEADER_BYTES) {
             return BAD_LENGTH;
         }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.system.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.registry.StoredRegistry;
@@ -91,10 +92,7 @@ class RecordedDataTest {
         CommandRun.runCommand(directory, "diff", trace, trace).expectSuccess();
 
         var bytes = new UnsafeBuffer(Files.readAllBytes(trace));
-        int header = FillEventDecoder.BLOCK_LENGTH
-                | FillEventDecoder.TEMPLATE_ID << 8
-                | FillEventDecoder.SCHEMA_ID << 16
-                | FillEventDecoder.SCHEMA_VERSION << 24;
+        int header = MessageWriter.getHeader(FillEventDecoder.TEMPLATE_ID);
         int fillOffset = IntStream.range(0, bytes.capacity() - Integer.BYTES)
                 .filter(offset -> bytes.getInt(offset, ByteOrder.LITTLE_ENDIAN) == header)
                 .findFirst()
