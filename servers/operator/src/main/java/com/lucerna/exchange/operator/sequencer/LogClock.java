@@ -13,7 +13,11 @@ public final class LogClock {
     static final long TOLERANCE_MS = 250;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
+    /** A log that is ahead of the clocks loses this fraction of the elapsed time, which lengthens every timer as much. */
+    private static final long SLEW_DIVISOR = 100;
+
     private final int operatorId;
+    private final StepFilter stepFilter;
     private final EpochClock wallClock;
     private final NanoClock monotonicClock;
     private final long[] offsetsMs;
@@ -30,19 +34,21 @@ public final class LogClock {
         offsetsMs = new long[operatorCount];
         sortedOffsetsMs = new long[operatorCount];
         slewStartMonotonicMs = getMonotonicMs();
+        stepFilter = new StepFilter(wallClock.time(), getMonotonicMs());
         Arrays.fill(offsetsMs, UNKNOWN);
-        recordPeerTime(operatorId, wallClock.time());
+        recordPeerTime(operatorId, getWallTimeMs());
     }
 
+    /** Returns the wall clock without a recent forward step. */
     public long getWallTimeMs() {
-        return wallClock.time();
+        return stepFilter.filterTime(wallClock.time(), getMonotonicMs());
     }
 
     /** Records the wall clock that a peer has just sent. */
     public void recordPeerTime(int peerId, long peerTimeMs) {
         long monotonicMs = getMonotonicMs();
         offsetsMs[peerId] = peerTimeMs - monotonicMs;
-        offsetsMs[operatorId] = wallClock.time() - monotonicMs;
+        offsetsMs[operatorId] = getWallTimeMs() - monotonicMs;
         System.arraycopy(offsetsMs, 0, sortedOffsetsMs, 0, offsetsMs.length);
         Arrays.sort(sortedOffsetsMs);
         int knownCount = sortedOffsetsMs.length;
@@ -62,11 +68,9 @@ public final class LogClock {
                 && monotonicMs + upperMedianMs - previousTimeMs < previousTimeMs - referenceMs) {
             referenceMs = monotonicMs + upperMedianMs;
         }
-        long ownMs = wallClock.time();
+        long ownMs = stepFilter.filterTime(wallClock.time(), monotonicMs);
         long clockMs = Math.abs(ownMs - referenceMs) <= TOLERANCE_MS ? ownMs : referenceMs;
-        // A log that is ahead of the clocks advances at half speed until they catch up. If it stood still, no epoch
-        // would end.
-        long timeMs = Math.max(clockMs, slewStartTimeMs + (monotonicMs - slewStartMonotonicMs) / 2);
+        long timeMs = Math.max(clockMs, getSlewedTimeMs(monotonicMs));
         if (timeMs < previousTimeMs) {
             slewStartTimeMs = previousTimeMs;
             slewStartMonotonicMs = monotonicMs;
@@ -75,9 +79,16 @@ public final class LogClock {
         return timeMs;
     }
 
-    /** Returns how far this operator's wall clock is ahead of the median. */
+    /** Returns how far this operator's wall clock is ahead of the median, or of the log if that is later. */
     public long getClockOffsetMs() {
-        return wallClock.time() - getMonotonicMs() - lowerMedianMs;
+        long monotonicMs = getMonotonicMs();
+        return wallClock.time() - Math.max(monotonicMs + lowerMedianMs, getSlewedTimeMs(monotonicMs));
+    }
+
+    /** Returns the time of a log that was last seen ahead of the clocks. */
+    private long getSlewedTimeMs(long monotonicMs) {
+        long elapsedMs = monotonicMs - slewStartMonotonicMs;
+        return slewStartTimeMs + elapsedMs - elapsedMs / SLEW_DIVISOR;
     }
 
     private long getMonotonicMs() {

@@ -12,8 +12,11 @@ class LogClockTest {
 
     private long ownErrorMs;
     private long elapsedMs;
-    private final LogClock clock =
-            new LogClock(0, 3, () -> TRUE_TIME_MS + elapsedMs + ownErrorMs, () -> elapsedMs * 1_000_000);
+    private LogClock clock = startClock();
+
+    private LogClock startClock() {
+        return new LogClock(0, 3, () -> TRUE_TIME_MS + elapsedMs + ownErrorMs, () -> elapsedMs * 1_000_000);
+    }
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -29,6 +32,7 @@ class LogClockTest {
     void oneWrongClockDoesNotMoveLogTime(
             String scenario, long ownError, long firstPeerError, @Nullable Long secondPeerError, long expectedError) {
         ownErrorMs = ownError;
+        clock = startClock();
         clock.recordPeerTime(1, TRUE_TIME_MS + firstPeerError);
         if (secondPeerError != null) {
             clock.recordPeerTime(2, TRUE_TIME_MS + secondPeerError);
@@ -46,11 +50,43 @@ class LogClockTest {
     }
 
     @Test
-    void advancesAtHalfSpeedWhileTheLogIsAheadOfTheClocks() {
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 100)).isEqualTo(TRUE_TIME_MS + 100);
-        elapsedMs = 80;
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 100)).isEqualTo(TRUE_TIME_MS + 140);
-        elapsedMs = 300;
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 140)).isEqualTo(TRUE_TIME_MS + 300);
+    void losesOnePercentAndReportsTheOffsetWhileTheLogIsAheadOfTheClocks() {
+        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 5_000)).isEqualTo(TRUE_TIME_MS + 5_000);
+        elapsedMs = 2_000;
+        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 5_000)).isEqualTo(TRUE_TIME_MS + 6_980);
+        assertThat(clock.getClockOffsetMs()).isEqualTo(-4_980);
+        elapsedMs = 600_000;
+        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 6_980)).isEqualTo(TRUE_TIME_MS + 600_000);
+        assertThat(clock.getClockOffsetMs()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"86400000", "-86400000", "3000"})
+    void returnsToTheTrueTimeAfterAShortStepOfEveryClock(long stepMs) {
+        ownErrorMs = stepMs;
+        assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
+        elapsedMs = 2_000;
+        assertThat(exchangeTimes(TRUE_TIME_MS)).isBetween(TRUE_TIME_MS + 1_980, TRUE_TIME_MS + 2_000);
+        assertThat(clock.getClockOffsetMs()).isBetween(stepMs, stepMs + 20);
+        ownErrorMs = 0;
+        assertThat(exchangeTimes(TRUE_TIME_MS + 1_980)).isEqualTo(TRUE_TIME_MS + 2_000);
+        assertThat(clock.getClockOffsetMs()).isZero();
+    }
+
+    @Test
+    void followsAForwardStepOnceItHasLasted() {
+        ownErrorMs = 60_000;
+        exchangeTimes(TRUE_TIME_MS);
+        elapsedMs = StepFilter.CONFIRMATION_MS - 1;
+        assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        elapsedMs++;
+        assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs + 60_000);
+    }
+
+    /** Gives both peers this operator's clock, and returns the log time. */
+    private long exchangeTimes(long previousTimeMs) {
+        clock.recordPeerTime(1, clock.getWallTimeMs());
+        clock.recordPeerTime(2, clock.getWallTimeMs());
+        return clock.getLogTimeMs(previousTimeMs);
     }
 }
