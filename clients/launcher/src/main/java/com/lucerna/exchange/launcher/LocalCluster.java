@@ -66,6 +66,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the servers that are not running, and waits until every gateway accepts logins. */
     public LocalCluster start() {
         List<Node> nodes = listLocalNodes();
+        List<Node> stoppedNodes =
+                nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
+        statusClient.readStatuses(stoppedNodes).keySet().stream().findFirst().ifPresent(node -> {
+            throw new UserInputException("a server that was not started from " + deployment.directory()
+                    + " answers at the address of " + node.getName() + "; stop it first");
+        });
         nodes.forEach(this::startNode);
         waitUntilReady(nodes);
         return this;

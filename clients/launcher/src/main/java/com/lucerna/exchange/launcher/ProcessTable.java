@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** The processes of a deployment on this machine, recorded in {@code run/} so that a later command finds them. */
@@ -35,11 +36,30 @@ final class ProcessTable {
                 return Optional.empty();
             }
             long pid = Long.parseLong(fields[0]);
-            return readStartTicks(pid).filter(fields[1]::equals).flatMap(_ -> ProcessHandle.of(pid));
+            return readStartTicks(pid)
+                    .filter(fields[1]::equals)
+                    .filter(_ -> !servesOtherDeployment(pid))
+                    .flatMap(_ -> ProcessHandle.of(pid));
         } catch (NoSuchFileException exception) {
             return Optional.empty();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** A copy of a deployment directory has the original's pid files. */
+    private boolean servesOtherDeployment(long pid) {
+        Path process = Path.of("/proc", Long.toString(pid));
+        try {
+            List<String> arguments =
+                    List.of(Files.readString(process.resolve("cmdline")).split("\0", -1));
+            int optionIndex = arguments.indexOf("--dir");
+            return optionIndex >= 0
+                    && !Files.isSameFile(
+                            process.resolve("cwd").resolve(arguments.get(optionIndex + 1)), deployment.directory());
+        } catch (IOException exception) {
+            // The process has exited, or its directory was renamed to this one.
+            return false;
         }
     }
 

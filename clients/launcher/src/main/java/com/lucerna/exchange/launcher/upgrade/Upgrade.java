@@ -260,8 +260,9 @@ public final class Upgrade {
         cluster.retireGeneration(generation);
     }
 
-    /** Restarts the gateways on this machine under another build, one at a time. Each drains its clients first. */
+    /** Restarts the archives and gateways on this machine under another build, one at a time. */
     public void restartGateways(JavaLauncher launcher) {
+        Node.listArchives(deployment).forEach(archive -> restartNode(archive, launcher));
         Node.listGateways(deployment).forEach(gateway -> restartNode(gateway, launcher));
     }
 
