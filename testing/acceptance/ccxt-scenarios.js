@@ -43,7 +43,8 @@ const waitForLogin = (client) =>
 
 before(async () => {
   await deployment.run("cluster", "up");
-  await deployment.run("admin", "set-market", "BTCUSDT", "index_timeout_ms=0", "max_basis_ppm=0");
+  const steps = ["--tick=0.01", "--lot=0.001"];
+  await deployment.run("admin", "set-market", "BTCUSDT", ...steps, "index_timeout_ms=0", "max_basis_ppm=0");
   const oracle = await deployment.createAccount("read,oracle");
   await deployment.run("price", "BTCUSDT", 100, "--key", oracle.key);
   makerAccount = await deployment.createAccount("read,trade");

@@ -29,6 +29,12 @@ final class LayoutGenerator {
             %s        };
                 }
 
+                static String getFieldName(int templateId, int fieldId) {
+                    return switch (templateId << 16 | fieldId) {
+            %s            default -> "unknown";
+                    };
+                }
+
                 static org.agrona.sbe.MessageDecoderFlyweight createDecoder(int templateId) {
                     return switch (templateId) {
             %s            default -> throw new IllegalArgumentException("unknown templateId=" + templateId);
@@ -43,6 +49,7 @@ final class LayoutGenerator {
         SbeTool.main(schemaFiles);
         Map<Integer, String> namesByTemplateId = new TreeMap<>();
         var layouts = new StringBuilder();
+        var fieldNames = new StringBuilder();
         var decoders = new StringBuilder();
         for (String schemaFile : schemaFiles) {
             MessageSchema schema = SbeTool.parseSchema(schemaFile);
@@ -59,12 +66,22 @@ final class LayoutGenerator {
                                 schema.id(),
                                 computeVersionMask(message.fields(), firstVersion),
                                 renderBlock(message.fields(), schema.version())));
+                appendFieldNames(message.id(), message.fields(), fieldNames);
                 decoders.append("            case %d -> new %sDecoder();\n".formatted(message.id(), message.name()));
             }
         }
         Files.writeString(
                 Path.of(System.getProperty(SbeTool.OUTPUT_DIR), "com/lucerna/exchange/protocol/SchemaLayouts.java"),
-                SOURCE_TEMPLATE.formatted(layouts, decoders));
+                SOURCE_TEMPLATE.formatted(layouts, fieldNames, decoders));
+    }
+
+    private static void appendFieldNames(int templateId, List<Field> fields, StringBuilder cases) {
+        for (Field field : fields) {
+            cases.append("            case %d << 16 | %d -> \"%s\";\n".formatted(templateId, field.id(), field.name()));
+            if (field.groupFields() != null) {
+                appendFieldNames(templateId, field.groupFields(), cases);
+            }
+        }
     }
 
     private static int computeVersionMask(List<Field> fields, int firstVersion) {

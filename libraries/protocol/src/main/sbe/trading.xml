@@ -187,7 +187,8 @@
   </sbe:message>
   <!-- Needs the admin scope. commands is a message list of administration commands, executed in order until one
        fails; the Result value counts those executed. The Ed25519 signature covers the bytes of AdminSignatureInput.
-       adminSequence must exceed that of every earlier Administer. -->
+       adminSequence must exceed that of every earlier Administer. With INVALID_PARAMETER, the orderId of the Result is
+       the id of the field in this schema. -->
   <sbe:message name="Administer" id="9">
     <field name="adminSequence" id="1" type="int64"/>
     <field name="signature" id="2" type="Signature"/>
@@ -262,6 +263,12 @@
   <!-- The time from a lost connection to cancel-on-disconnect. -->
   <sbe:message name="SetDisconnectGrace" id="28">
     <field name="graceMs" id="1" type="int64"/>
+  </sbe:message>
+  <!-- Like SetAccount, but never creates the account. -->
+  <sbe:message name="SetAccountLimits" id="29" sinceVersion="2">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="maxOpenOrders" id="2" type="int32"/>
+    <field name="requestsPerSecond" id="3" type="int32"/>
   </sbe:message>
   <!-- Closes every position of the market at priceTicks, cancels its orders and delists it. -->
   <sbe:message name="SettleMarket" id="35" sinceVersion="2">
@@ -550,5 +557,6 @@
     <field name="epochAnchorTimeMs" id="19" type="int64"/>
     <field name="epochLengthMs" id="20" type="int64"/>
     <field name="adminSequence" id="21" type="OptionalInt64" sinceVersion="2"/>
+    <field name="nextAccountId" id="30" type="OptionalInt32" sinceVersion="2"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -4,12 +4,16 @@ import static com.lucerna.exchange.client.WireFields.checkMarketId;
 
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IssueKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyEncoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountEncoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketEncoder;
@@ -17,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.SetMarketModeEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingEncoder;
 import com.lucerna.exchange.protocol.sbe.SettleMarketEncoder;
+import java.util.Optional;
 import java.util.Set;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -30,6 +35,14 @@ public final class AdminCommands {
     /** Creates an account or changes its limits; 0 selects a default. */
     public AdminCommands setAccount(int accountId, int maxOpenOrders, int requestsPerSecond) {
         return append(list.begin(new SetAccountEncoder())
+                .accountId(accountId)
+                .maxOpenOrders(maxOpenOrders)
+                .requestsPerSecond(requestsPerSecond));
+    }
+
+    /** Changes the limits of an account that exists; 0 selects a default. It needs rules version 3. */
+    public AdminCommands setAccountLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
+        return append(list.begin(new SetAccountLimitsEncoder())
                 .accountId(accountId)
                 .maxOpenOrders(maxOpenOrders)
                 .requestsPerSecond(requestsPerSecond));
@@ -113,6 +126,19 @@ public final class AdminCommands {
     /** Sets the time from a lost connection to cancel-on-disconnect. */
     public AdminCommands setDisconnectGrace(long graceMs) {
         return append(list.begin(new SetDisconnectGraceEncoder()).graceMs(graceMs));
+    }
+
+    /** Returns the field, such as {@code takerFeePpm}, for which these commands got {@code INVALID_PARAMETER}. */
+    public Optional<String> findInvalidField(CommandResult result) {
+        if (result.code() != ResultCode.INVALID_PARAMETER || result.orderId() == 0) {
+            return Optional.empty();
+        }
+        int itemOffset = 0;
+        for (long index = 0; index < result.value(); index++) {
+            itemOffset = MessageList.getNextItemOffset(list.getBuffer(), itemOffset);
+        }
+        int templateId = Messages.getTemplateId(list.getBuffer(), itemOffset + MessageList.LENGTH_BYTES);
+        return Optional.of(Messages.getFieldName(templateId, (int) result.orderId()));
     }
 
     public int getCount() {

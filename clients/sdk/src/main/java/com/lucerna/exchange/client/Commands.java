@@ -113,8 +113,11 @@ public final class Commands {
 
     /** Signs {@code commands} and adds them as one command. Needs the admin scope. */
     public Commands administer(AdminCommands commands, AdminSigner signer) {
+        return administer(commands, signer, signer.allocateSequence());
+    }
+
+    Commands administer(AdminCommands commands, AdminSigner signer, long adminSequence) {
         byte[] commandBytes = commands.toByteArray();
-        long adminSequence = signer.allocateSequence();
         byte[] signature = signer.signCommands(adminSequence, commandBytes);
         AdministerEncoder administer = list.begin(new AdministerEncoder()).adminSequence(adminSequence);
         administer.putSignature(signature, 0, signature.length);

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A thread-safe, blocking client with one session and its own thread. Calls throw {@link ExchangeException} when they
@@ -181,7 +182,25 @@ public final class ExchangeClient implements AutoCloseable {
     }
 
     public CommandResult administer(AdminCommands commands, AdminSigner signer) {
-        return execute(new Commands().administer(commands, signer));
+        return administer(() -> commands, signer);
+    }
+
+    /**
+     * Executes commands that depend on what {@code planner} reads, such as the next free market id. They take the next
+     * {@code adminSequence}, so they fail as a whole if other administration executes after those reads. Then
+     * {@code planner} is called again, until the timeout.
+     */
+    public CommandResult administer(Supplier<AdminCommands> planner, AdminSigner signer) {
+        var deadline = new CallDeadline(timeout);
+        while (true) {
+            long lastSequence = getStatistics().adminSequence();
+            AdminCommands commands = planner.get();
+            long adminSequence = lastSequence < 0 ? signer.allocateSequence() : lastSequence + 1;
+            CommandResult result = execute(new Commands().administer(commands, signer, adminSequence));
+            if (result.code() != ResultCode.STALE_ADMIN_SEQUENCE || deadline.hasPassed()) {
+                return result;
+            }
+        }
     }
 
     public AccountState getAccount() {

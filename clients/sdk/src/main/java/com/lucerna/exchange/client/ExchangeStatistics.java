@@ -4,7 +4,12 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import org.agrona.DirectBuffer;
 
-/** The totals of the whole exchange at an input position. */
+/**
+ * The totals of the whole exchange at an input position.
+ *
+ * @param adminSequence that of the last administration, or -1 from an exchange that runs release 0.1.0
+ * @param nextAccountId an id that no account has
+ */
 public record ExchangeStatistics(
         long position,
         long timeMs,
@@ -25,7 +30,9 @@ public record ExchangeStatistics(
         long bankruptcyCount,
         long deleverageCount,
         long epochAnchorTimeMs,
-        long epochLengthMs) {
+        long epochLengthMs,
+        long adminSequence,
+        int nextAccountId) {
     public static ExchangeStatistics decode(DirectBuffer buffer, int offset) {
         ExchangeReplyDecoder reply = Messages.wrapDecoder(new ExchangeReplyDecoder(), buffer, offset);
         return new ExchangeStatistics(
@@ -48,6 +55,8 @@ public record ExchangeStatistics(
                 reply.bankruptcyCount(),
                 reply.deleverageCount(),
                 reply.epochAnchorTimeMs(),
-                reply.epochLengthMs());
+                reply.epochLengthMs(),
+                reply.actingVersion() < ExchangeReplyDecoder.adminSequenceSinceVersion() ? -1 : reply.adminSequence(),
+                reply.nextAccountId() == 0 ? reply.maxAccountId() + 1 : reply.nextAccountId());
     }
 }

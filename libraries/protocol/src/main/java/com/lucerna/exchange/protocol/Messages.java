@@ -26,6 +26,11 @@ public final class Messages {
         return buffer.getByte(messageOffset + MessageHeaderDecoder.versionEncodingOffset()) & 0xFF;
     }
 
+    /** Returns the name of a field in its schema, or "unknown". */
+    public static String getFieldName(int templateId, int fieldId) {
+        return SchemaLayouts.getFieldName(templateId, fieldId);
+    }
+
     /** Points {@code decoder} at the message, without validation, and returns it. */
     public static <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder, DirectBuffer buffer, int messageOffset) {
         decoder.wrap(

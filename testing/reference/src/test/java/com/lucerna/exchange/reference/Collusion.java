@@ -29,13 +29,16 @@ final class Collusion implements AutoCloseable {
     private static final long DEPOSIT = 1_000_000_000;
     private static final List<Integer> MARKET_IDS = List.of(1, 2);
 
+    private final boolean actsDuringGrace;
     private final Draws draws;
     private final ExchangeDriver driver;
     private final List<Integer> colluderIds;
     private final Map<Integer, Long> indexTicks = new TreeMap<>();
     private final List<EncodedMessage> pendingFrames = new ArrayList<>();
 
-    Collusion(long seed, int rulesVersion) {
+    /** A long step of time is an outage. Unless {@code actsDuringGrace}, the search waits until sampling resumes. */
+    Collusion(long seed, int rulesVersion, boolean actsDuringGrace) {
+        this.actsDuringGrace = actsDuringGrace;
         draws = new Draws(seed);
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         executor.setRulesVersion(rulesVersion);
@@ -193,7 +196,11 @@ final class Collusion implements AutoCloseable {
         for (int count = draws.drawInt(1, 12); count > 0; count--) {
             // A scan takes less than the time between two samples of the basis.
             driver.drainPendingWork();
-            driver.advanceTime(draws.pickOne(1000, 1000, 1000, 28_800_000));
+            int durationMs = draws.pickOne(1000, 1000, 1000, 28_800_000);
+            driver.advanceTime(durationMs);
+            if (durationMs > 1000 && !actsDuringGrace) {
+                driver.advanceTimeWithoutOutage(30_000);
+            }
             reportPrices();
         }
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.lucerna.exchange.engine.RulesVersion;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded properties of solvency. The system property {@code seedCount} selects more seeds. */
 final class CollusionTest {
@@ -14,23 +16,26 @@ final class CollusionTest {
     /** The unsettled funding of each of the 8 positions is rounded up. */
     private static final int FUNDING_ROUNDING_UNITS = 8;
 
-    @Test
-    void colludersGainNothingAtAConstantIndex() {
-        assertThat(streamSeeds().filter(seed -> findsProfit(seed, RulesVersion.CURRENT)))
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void colludersGainNothingAtAConstantIndex(boolean actsDuringGrace) {
+        assertThat(streamSeeds().filter(seed -> findsProfit(seed, RulesVersion.CURRENT, actsDuringGrace)))
                 .isEmpty();
     }
 
     /** Guards the search: it proves nothing unless it finds the profits that the earlier rules allow. */
     @Test
     void colludersFindAProfitUnderRulesVersion2() {
-        assertThat(streamSeeds().filter(seed -> findsProfit(seed, 2)).count()).isGreaterThan(SEED_COUNT / 10);
+        assertThat(streamSeeds().filter(seed -> findsProfit(seed, 2, true)).count())
+                .isGreaterThan(SEED_COUNT / 10);
     }
 
-    @Test
-    void vaultCoversEveryClaimThroughPriceGaps() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void vaultCoversEveryClaimThroughPriceGaps(boolean actsDuringGrace) {
         streamSeeds()
                 .forEach(seed -> assertThatCode(() -> {
-                            try (var collusion = new Collusion(seed, RulesVersion.CURRENT)) {
+                            try (var collusion = new Collusion(seed, RulesVersion.CURRENT, actsDuringGrace)) {
                                 for (int index = 0; index < ACTION_COUNT; index++) {
                                     collusion.takeAction(/* movesIndex= */ true);
                                     collusion.checkClaims();
@@ -42,8 +47,8 @@ final class CollusionTest {
                         .doesNotThrowAnyException());
     }
 
-    private static boolean findsProfit(long seed, int rulesVersion) {
-        try (var collusion = new Collusion(seed, rulesVersion)) {
+    private static boolean findsProfit(long seed, int rulesVersion, boolean actsDuringGrace) {
+        try (var collusion = new Collusion(seed, rulesVersion, actsDuringGrace)) {
             long lowestProfit = 0;
             for (int index = 0; index < ACTION_COUNT; index++) {
                 collusion.takeAction(/* movesIndex= */ false);

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputDecoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceEncoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleEncoder;
 import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedEncoder;
@@ -349,8 +350,14 @@ final class RandomHistory {
     private EncodedMessage drawAdminCommand() {
         return switch (draws.drawInt(0, 15)) {
             case 0 ->
-                Commands.encodeSetAccount(
-                        drawAccountId(), draws.distortInt(draws.pickOne(0, 0, 3)), draws.distortInt(5));
+                draws.drawChance(0.5)
+                        ? Commands.encodeSetAccount(
+                                drawAccountId(), draws.distortInt(draws.pickOne(0, 0, 3)), draws.distortInt(5))
+                        : EncodedMessage.encodeMessage(
+                                new SetAccountLimitsEncoder(),
+                                command -> command.accountId(drawAccountId())
+                                        .maxOpenOrders(draws.distortInt(3))
+                                        .requestsPerSecond(draws.distortInt(5)));
             case 1, 2 -> {
                 var client = new Client(
                         draws.drawChance(0.7) ? clients.size() + 1 : draws.distortInt(draws.pickElement(clients).keyId),

@@ -260,7 +260,7 @@ final class RiskScenarioTest extends ScenarioSupport {
         createTrader(A, 1000);
         createAmpleTraders(B);
         executeTrade(A, B, 100, 100);
-        driver.advanceTime(5001);
+        driver.advanceTimeWithoutOutage(5001);
         parameters.tiers = List.of(new MarketParameters.Tier(0, 500_000));
         applyParameters();
         assertThat(getPositionLots(A)).isEqualTo(100);

@@ -31,7 +31,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         executeTrade(2, A, B, 1, 100);
         executeTrade(A, B, 1000, 100);
         driver.administerExchange(Commands.encodeMarketMode(2, mode));
-        driver.advanceTime(mode == MarketMode.OPEN ? 5001 : 0);
+        driver.advanceTimeWithoutOutage(mode == MarketMode.OPEN ? 5001 : 0);
         for (int price = 99; price >= 70; price--) {
             reportPrice(1, price);
         }

@@ -65,7 +65,7 @@ public final class CallsExchange {
 
     /** Returns once a registered checkpoint covers every withdrawal. */
     public void createState() {
-        runCommand("admin", "set-market", SYMBOL, "index_timeout_ms=0");
+        runCommand("admin", "set-market", SYMBOL, "--tick=0.01", "--lot=0.001", "index_timeout_ms=0");
         try (ExchangeClient administrator = DeploymentClients.connectClient(deployment, Limits.ADMIN_KEY_ID, 0);
                 HttpRegistry registry = HttpRegistry.createClient(deployment, Deployment.ADMINISTRATOR_NAME)) {
             createAccounts(administrator);

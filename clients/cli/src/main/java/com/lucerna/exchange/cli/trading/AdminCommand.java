@@ -9,13 +9,12 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
-import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -36,7 +35,7 @@ import picocli.CommandLine.Parameters;
             MasterSecretCommand.class,
             ReplaceCertificateCommand.class,
             SetMarketCommand.class,
-            AdminCommand.SetMode.class,
+            SetModeCommand.class,
             SettleMarketCommand.class,
             AdminCommand.SetWithdrawals.class,
             AdminCommand.SetEpochLength.class,
@@ -88,7 +87,7 @@ public final class AdminCommand implements Subcommand {
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
             ExchangeStatistics statistics = client.getStatistics();
-            int accountId = statistics.maxAccountId() + 1;
+            int accountId = statistics.nextAccountId();
             return addKey(statistics, accountId, commands.setAccount(accountId, 0, 0));
         }
     }
@@ -121,7 +120,14 @@ public final class AdminCommand implements Subcommand {
 
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
-            commands.setAccount(accountId, maxOpenOrders, requestsPerSecond);
+            ExchangeStatistics statistics = client.getStatistics();
+            if (statistics.rulesVersion() >= RulesVersion.V3) {
+                commands.setAccountLimits(accountId, maxOpenOrders, requestsPerSecond);
+            } else if (accountId <= statistics.maxAccountId()) {
+                commands.setAccount(accountId, maxOpenOrders, requestsPerSecond);
+            } else {
+                throw new UserInputException("account=" + accountId + " does not exist");
+            }
             return "set the limits of account " + accountId;
         }
     }
@@ -135,35 +141,6 @@ public final class AdminCommand implements Subcommand {
         String addCommands(ExchangeClient client, AdminCommands commands) {
             commands.revokeKey(revokedKeyId);
             return "revoked key " + revokedKeyId;
-        }
-    }
-
-    @Command(name = "set-mode", description = "Set the trading mode of one market, or of all.")
-    static final class SetMode extends SignedCommand {
-        private static final Map<String, MarketMode> MODES = Map.of(
-                "open",
-                MarketMode.OPEN,
-                "post-only",
-                MarketMode.POST_ONLY,
-                "cancel-only",
-                MarketMode.CANCEL_ONLY,
-                "halted",
-                MarketMode.HALTED);
-
-        @Parameters(index = "0", paramLabel = "open|post-only|cancel-only|halted")
-        private String modeName = "";
-
-        @Parameters(index = "1", paramLabel = "MARKET", arity = "0..1")
-        private String symbol = "";
-
-        @Override
-        String addCommands(ExchangeClient client, AdminCommands commands) {
-            MarketMode mode = MODES.get(modeName);
-            if (mode == null) {
-                throw new UserInputException("mode=" + modeName + " is not open, post-only, cancel-only or halted");
-            }
-            commands.setMarketMode(MarketDirectory.read(client).getMarketFilter(symbol), mode);
-            return (symbol.isEmpty() ? "every market" : symbol) + " is " + modeName;
         }
     }
 

@@ -9,7 +9,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -24,11 +24,6 @@ abstract class ClientCommand implements Callable<Integer> {
     static final int EXIT_REFUSED = 4;
     static final int EXIT_UNKNOWN = 5;
 
-    /** Commands use slots of their own, so that they never end the connection of a trading program. */
-    private static final int FIRST_SLOT = 200;
-
-    private static final int SLOT_COUNT = 32;
-
     @Mixin
     final DeploymentOption deploymentOption = new DeploymentOption();
 
@@ -41,12 +36,15 @@ abstract class ClientCommand implements Callable<Integer> {
     abstract int runCommand(ExchangeClient client);
 
     @Override
-    public final Integer call() {
+    public final Integer call() throws IOException {
         Deployment deployment = deploymentOption.loadDeployment();
         var options = SessionOptions.createDefault(
-                        DeploymentClients.listGateways(deployment, getKeyId()), loadApiKey(deployment))
-                .withSlot(FIRST_SLOT + (int) (ProcessHandle.current().pid() % SLOT_COUNT));
-        try (var client = ExchangeClient.connect(options, deployment.getAuthorityCertificateFile())) {
+                DeploymentClients.listGateways(deployment, getKeyId()), loadApiKey(deployment));
+        boolean hasLoggedIn = false;
+        try (var lock = SlotLock.acquireSlot(getKeyId());
+                var client = ExchangeClient.connect(
+                        options.withSlot(lock.slot()), deployment.getAuthorityCertificateFile())) {
+            hasLoggedIn = true;
             return runCommand(client.enableResubmission());
         } catch (ExchangeException.Refused refusal) {
             return reportFailure(refusal.getMessage() + "; nothing took effect", EXIT_REFUSED);
@@ -54,6 +52,9 @@ abstract class ClientCommand implements Callable<Integer> {
             return reportFailure(
                     unknown.getMessage() + " until it expires; read the account before retrying", EXIT_UNKNOWN);
         } catch (ExchangeException | IllegalArgumentException exception) {
+            if (hasLoggedIn && exception instanceof ExchangeException.SessionFailed) {
+                return reportFailure(exception.getMessage() + "; the command may have executed", EXIT_UNKNOWN);
+            }
             throw new UserInputException(String.valueOf(exception.getMessage()), exception);
         }
     }
@@ -65,14 +66,14 @@ abstract class ClientCommand implements Callable<Integer> {
     /** Prints {@code message} if the command succeeded and the reject code otherwise, and returns the exit code. */
     final int reportResult(CommandResult result, String message) {
         if (!result.isOk()) {
-            return reportFailure("rejected: " + result.code() + suggestRemedy(result.code()), EXIT_REJECTED);
+            return reportFailure("rejected: " + result.code() + explainRejection(result), EXIT_REJECTED);
         }
         getOutput().println(message);
         return 0;
     }
 
-    private String suggestRemedy(ResultCode code) {
-        return switch (code) {
+    String explainRejection(CommandResult result) {
+        return switch (result.code()) {
             case NOT_PERMITTED -> "; key " + getKeyId() + " lacks the scope for this command";
             case NO_MARK_PRICE -> "; the market needs an index price, see 'lucerna price'";
             case INSUFFICIENT_MARGIN -> "; see 'lucerna account' and 'lucerna deposit'";

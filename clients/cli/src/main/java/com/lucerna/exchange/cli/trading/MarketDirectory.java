@@ -4,8 +4,10 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.config.UserInputException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The listed markets, by symbol or id. */
 record MarketDirectory(List<MarketState> markets) {
@@ -13,14 +15,17 @@ record MarketDirectory(List<MarketState> markets) {
         return new MarketDirectory(client.getMarkets());
     }
 
-    Optional<MarketParameters> findMarket(String symbol) {
+    Optional<MarketState> findMarket(String symbol) {
         return markets.stream()
-                .map(MarketState::parameters)
-                .filter(market -> market.symbol().equalsIgnoreCase(symbol))
-                .findFirst();
+                .filter(market -> market.parameters().symbol().equalsIgnoreCase(symbol))
+                .max(Comparator.comparing(market -> market.parameters().symbol().equals(symbol)));
     }
 
     MarketParameters getMarket(String symbol) {
+        return getMarketState(symbol).parameters();
+    }
+
+    MarketState getMarketState(String symbol) {
         return findMarket(symbol)
                 .orElseThrow(
                         () -> new UserInputException("market=" + symbol + " is not listed; see 'lucerna markets'"));
@@ -34,9 +39,9 @@ record MarketDirectory(List<MarketState> markets) {
                 .orElseThrow();
     }
 
-    /** Returns the id of the market, or 0, which means all markets, if {@code symbol} is empty. */
-    int getMarketFilter(String symbol) {
-        return symbol.isEmpty() ? 0 : getMarket(symbol).marketId();
+    /** Returns the id of the market, or 0, which means all markets, if {@code symbol} is null. */
+    int getMarketFilter(@Nullable String symbol) {
+        return symbol == null ? 0 : getMarket(symbol).marketId();
     }
 
     int getNextMarketId() {

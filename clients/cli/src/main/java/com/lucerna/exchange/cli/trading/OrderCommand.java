@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -68,7 +69,7 @@ public final class OrderCommand implements Subcommand {
     @Command(name = "cancel-all", description = "Cancel all orders of the account, or those in one market.")
     static final class CancelAll extends TraderCommand {
         @Parameters(paramLabel = "MARKET", arity = "0..1")
-        private String symbol = "";
+        private @Nullable String symbol;
 
         @Override
         int runCommand(ExchangeClient client) {
@@ -81,7 +82,7 @@ public final class OrderCommand implements Subcommand {
     @Command(name = "list", description = "List the open orders of the account, or those in one market.")
     static final class ListOpen extends TraderCommand {
         @Parameters(paramLabel = "MARKET", arity = "0..1")
-        private String symbol = "";
+        private @Nullable String symbol;
 
         @Override
         int runCommand(ExchangeClient client) {

@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.MarketParameters.MarginTier;
+import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -20,7 +21,9 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code lucerna admin set-market}. */
-@Command(name = "set-market", description = "List a market or change its parameters, and print them all.")
+@Command(
+        name = "set-market",
+        description = "Change a market's parameters, or with --tick and --lot list a new one, and print them all.")
 final class SetMarketCommand extends SignedCommand {
     private static final BigDecimal NANO = new BigDecimal("0.000000001");
     private static final int MILLION = 1_000_000;
@@ -34,10 +37,10 @@ final class SetMarketCommand extends SignedCommand {
             description = "Parameters in snake case, such as taker_fee_ppm=500. Others keep their values.")
     private Map<String, Long> overrides = new LinkedHashMap<>();
 
-    @Option(names = "--tick", paramLabel = "PRICE", description = "The price step of a new market. Default: 0.01.")
+    @Option(names = "--tick", paramLabel = "PRICE", description = "The price step of a new market.")
     private @Nullable BigDecimal tickSize;
 
-    @Option(names = "--lot", paramLabel = "QUANTITY", description = "The size step of a new market. Default: 0.001.")
+    @Option(names = "--lot", paramLabel = "QUANTITY", description = "The size step of a new market.")
     private @Nullable BigDecimal lotSize;
 
     @Option(
@@ -49,8 +52,9 @@ final class SetMarketCommand extends SignedCommand {
     @Override
     String addCommands(ExchangeClient client, AdminCommands commands) {
         MarketDirectory markets = MarketDirectory.read(client);
-        ObjectNode fields =
-                TomlFiles.toTree(markets.findMarket(symbol).orElseGet(() -> createDefaults(markets.getNextMarketId())));
+        ObjectNode fields = TomlFiles.toTree(markets.findMarket(symbol)
+                .map(MarketState::parameters)
+                .orElseGet(() -> createDefaults(markets.getNextMarketId())));
         if (overrides.containsKey("market_id") || overrides.containsKey("symbol")) {
             throw new UserInputException("market_id and symbol follow from the MARKET argument");
         }
@@ -76,11 +80,14 @@ final class SetMarketCommand extends SignedCommand {
     }
 
     private MarketParameters createDefaults(int marketId) {
+        if (tickSize == null || lotSize == null) {
+            throw new UserInputException("market=" + symbol + " is not listed; to list it, give both --tick and --lot");
+        }
         return new MarketParameters(
                 marketId,
                 symbol,
-                /* tickSizeNanos= */ 10_000_000,
-                /* lotSizeNanos= */ 1_000_000,
+                /* tickSizeNanos= */ 0,
+                /* lotSizeNanos= */ 0,
                 /* makerFeePpm= */ 100,
                 /* takerFeePpm= */ 500,
                 /* priceBandPpm= */ 50_000,

@@ -2,13 +2,18 @@ package com.lucerna.exchange.cli.trading;
 
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.AdminSigner;
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.protocol.Limits;
+import java.util.Locale;
 
 /** A command that signs administration commands with the administrator's key. */
 abstract class SignedCommand extends ClientCommand {
-    /** Adds the commands, and returns the text to print if they succeed. */
+    private AdminCommands plannedCommands = new AdminCommands();
+    private String successMessage = "";
+
+    /** Adds the commands, and returns the text to print if they succeed. It runs again after concurrent administration. */
     abstract String addCommands(ExchangeClient client, AdminCommands commands);
 
     @Override
@@ -18,9 +23,23 @@ abstract class SignedCommand extends ClientCommand {
 
     @Override
     final int runCommand(ExchangeClient client) {
-        var commands = new AdminCommands();
-        String message = addCommands(client, commands);
         AdminSigner signer = DeploymentClients.createAdminSigner(deploymentOption.loadDeployment());
-        return reportResult(client.administer(commands, signer), message);
+        CommandResult result = client.administer(() -> planCommands(client), signer);
+        return reportResult(result, successMessage);
+    }
+
+    @Override
+    final String explainRejection(CommandResult result) {
+        return plannedCommands
+                .findInvalidField(result)
+                .map(name -> "; " + name.replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT)
+                        + " has a value that the trading rules do not allow")
+                .orElseGet(() -> super.explainRejection(result));
+    }
+
+    private AdminCommands planCommands(ExchangeClient client) {
+        plannedCommands = new AdminCommands();
+        successMessage = addCommands(client, plannedCommands);
+        return plannedCommands;
     }
 }

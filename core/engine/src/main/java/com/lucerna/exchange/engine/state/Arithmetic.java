@@ -48,10 +48,6 @@ public final class Arithmetic {
         return Math.floorMod(-Math.floorMod(a, BILLION) * Math.floorMod(b, BILLION), BILLION);
     }
 
-    public static boolean isInRange(long value, long minValue, long maxValue) {
-        return value >= minValue && value <= maxValue;
-    }
-
     private static boolean fitsProduct(long a, long b) {
         return Math.multiplyHigh(a, b) == 0 && a * b >= 0;
     }

@@ -54,6 +54,9 @@ public final class GlobalRecord {
     /** The gains that the present haircut has measured and not visited yet. */
     public static final Field.Int64 GAIN_TOTAL = LAYOUT.addInt64("gainTotal");
 
+    /** The end of the grace period that follows an outage, or 0 outside one. */
+    public static final Field.Int64 GRACE_END_TIME_MS = LAYOUT.addInt64("graceEndTimeMs");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
                     RulesVersion.V3,
@@ -64,7 +67,8 @@ public final class GlobalRecord {
                     HOLD_NUMBER,
                     SCAN_DEFICIT,
                     DEFICIT,
-                    GAIN_TOTAL);
+                    GAIN_TOTAL,
+                    GRACE_END_TIME_MS);
 
     private GlobalRecord() {}
 }

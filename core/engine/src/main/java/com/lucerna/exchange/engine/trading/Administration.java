@@ -1,9 +1,11 @@
 package com.lucerna.exchange.engine.trading;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
-import static com.lucerna.exchange.engine.state.Arithmetic.isInRange;
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkRange;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
@@ -14,6 +16,7 @@ import com.lucerna.exchange.engine.state.KeyRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.trading.market.Funding;
+import com.lucerna.exchange.engine.trading.market.InvalidParameterException;
 import com.lucerna.exchange.engine.trading.market.MarketListing;
 import com.lucerna.exchange.engine.trading.market.MarketModes;
 import com.lucerna.exchange.engine.trading.market.PriceOracle;
@@ -28,6 +31,7 @@ import com.lucerna.exchange.protocol.sbe.IssueKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
@@ -43,6 +47,8 @@ final class Administration {
     private static final long MIN_EPOCH_LENGTH_MS = 100;
     private static final long MAX_EPOCH_LENGTH_MS = 86_400_000;
     private static final long MAX_GRACE_MS = 3_600_000;
+    /** Keeps one command from using up all later sequence numbers. */
+    private static final long MAX_SKIPPED_SEQUENCE = 1L << 62;
 
     private final ExchangeState state;
     private final InputBuffer input;
@@ -84,16 +90,33 @@ final class Administration {
         if (!isSigned(administer)) {
             return ResultCode.BAD_SIGNATURE;
         }
+        if (state.hasRules(RulesVersion.V3)
+                && administer.adminSequence()
+                        > Math.max(MAX_SKIPPED_SEQUENCE, GlobalRecord.ADMIN_SEQUENCE.get(state.global)) + 1) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
         GlobalRecord.ADMIN_SEQUENCE.set(state.global, administer.adminSequence());
         long command = WireFields.getTail(message) + Short.BYTES + MessageList.LENGTH_BYTES;
         for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
-            ResultCode code = executeCommand(senderKeyId, command);
+            ResultCode code;
+            try {
+                code = executeCommand(senderKeyId, command);
+            } catch (InvalidParameterException exception) {
+                return rejectField(exception.fieldId, result);
+            }
             if (code != ResultCode.OK) {
                 return code;
             }
             result.setValue(i + 1);
         }
         return ResultCode.OK;
+    }
+
+    private ResultCode rejectField(int fieldId, CommandResult result) {
+        if (state.hasRules(RulesVersion.V3)) {
+            result.setInvalidFieldId(fieldId);
+        }
+        return ResultCode.INVALID_PARAMETER;
     }
 
     private boolean isSigned(AdministerDecoder administer) {
@@ -109,6 +132,8 @@ final class Administration {
     private ResultCode executeCommand(int senderKeyId, long message) {
         return switch (input.classifyMessage(MessageRole.ADMIN_COMMAND, message, WireFields.ITEM_LENGTH.get(message))) {
             case SetAccountDecoder.TEMPLATE_ID -> setAccount(input.wrapDecoder(new SetAccountDecoder(), message));
+            case SetAccountLimitsDecoder.TEMPLATE_ID ->
+                setAccountLimits(input.wrapDecoder(new SetAccountLimitsDecoder(), message));
             case IssueKeyDecoder.TEMPLATE_ID -> issueKey(input.wrapDecoder(new IssueKeyDecoder(), message));
             case RevokeKeyDecoder.TEMPLATE_ID ->
                 revokeKey(input.wrapDecoder(new RevokeKeyDecoder(), message).keyId(), senderKeyId);
@@ -136,21 +161,29 @@ final class Administration {
     }
 
     private ResultCode setAccount(SetAccountDecoder command) {
-        if (!Accounts.isValidId(command.accountId())
-                || command.maxOpenOrders() < 0
-                || command.requestsPerSecond() < 0) {
-            return ResultCode.INVALID_PARAMETER;
-        }
-        long account = state.accounts.claimAccount(command.accountId());
-        AccountRecord.MAX_OPEN_ORDERS.set(account, command.maxOpenOrders());
-        AccountRecord.REQUESTS_PER_SECOND.set(account, command.requestsPerSecond());
+        checkField(SetAccountDecoder.accountIdId(), Accounts.isValidId(command.accountId()));
+        return storeLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
+    }
+
+    private ResultCode setAccountLimits(SetAccountLimitsDecoder command) {
+        return state.accounts.hasAccount(command.accountId())
+                ? storeLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond())
+                : ResultCode.UNKNOWN_ACCOUNT;
+    }
+
+    /** The limits have the same field ids in both commands. */
+    private ResultCode storeLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
+        checkField(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders >= 0);
+        checkField(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond >= 0);
+        long account = state.accounts.claimAccount(accountId);
+        AccountRecord.MAX_OPEN_ORDERS.set(account, maxOpenOrders);
+        AccountRecord.REQUESTS_PER_SECOND.set(account, requestsPerSecond);
         return ResultCode.OK;
     }
 
     private ResultCode issueKey(IssueKeyDecoder command) {
-        if (!Sessions.isValidKeyId(command.keyId()) || command.scopes().isEmpty()) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkField(IssueKeyDecoder.keyIdId(), Sessions.isValidKeyId(command.keyId()));
+        checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         if (state.sessions.findKey(command.keyId()) != NO_RECORD) {
             return ResultCode.ALREADY_EXISTS;
         }
@@ -170,9 +203,7 @@ final class Administration {
         if (key == NO_RECORD || KeyRecord.IS_REVOKED.get(key) != 0) {
             return ResultCode.UNKNOWN_KEY;
         }
-        if (keyId == senderKeyId) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkField(RevokeKeyDecoder.keyIdId(), keyId != senderKeyId);
         state.sessions.keys.prepareWrite(key);
         KeyRecord.IS_REVOKED.set(key, 1);
         oracle.dropSources(keyId);
@@ -185,9 +216,7 @@ final class Administration {
         if (markets == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        if (!isInRange(command.ratePpb(), -MAX_FUNDING_RATE_PPB, MAX_FUNDING_RATE_PPB)) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkRange(SettleFundingDecoder.ratePpbId(), command.ratePpb(), -MAX_FUNDING_RATE_PPB, MAX_FUNDING_RATE_PPB);
         for (Market market : markets) {
             funding.applyRate(market, command.ratePpb());
         }
@@ -195,19 +224,19 @@ final class Administration {
     }
 
     private ResultCode setEpochSchedule(SetEpochScheduleDecoder command) {
-        if (!isInRange(command.anchorTimeMs(), 0, MAX_ANCHOR_TIME_MS)
-                || !isInRange(command.epochLengthMs(), MIN_EPOCH_LENGTH_MS, MAX_EPOCH_LENGTH_MS)) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkRange(SetEpochScheduleDecoder.anchorTimeMsId(), command.anchorTimeMs(), 0, MAX_ANCHOR_TIME_MS);
+        checkRange(
+                SetEpochScheduleDecoder.epochLengthMsId(),
+                command.epochLengthMs(),
+                MIN_EPOCH_LENGTH_MS,
+                MAX_EPOCH_LENGTH_MS);
         GlobalRecord.EPOCH_ANCHOR_TIME_MS.set(state.global, command.anchorTimeMs());
         GlobalRecord.EPOCH_LENGTH_MS.set(state.global, command.epochLengthMs());
         return ResultCode.OK;
     }
 
     private ResultCode setDisconnectGrace(long graceMs) {
-        if (!isInRange(graceMs, 0, MAX_GRACE_MS)) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkRange(SetDisconnectGraceDecoder.graceMsId(), graceMs, 0, MAX_GRACE_MS);
         GlobalRecord.DISCONNECT_GRACE_MS.set(state.global, graceMs);
         return ResultCode.OK;
     }

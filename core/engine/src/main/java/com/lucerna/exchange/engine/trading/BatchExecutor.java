@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.ServiceClock;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
@@ -100,6 +101,7 @@ public final class BatchExecutor {
         events.setOutput(output);
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
+        OutageGrace.updateGrace(state, timeMs);
         ServiceClock.advanceTime(state, timeMs);
         if (state.hasRules(RulesVersion.V3)) {
             state.lastOrderEvents.startTracking();

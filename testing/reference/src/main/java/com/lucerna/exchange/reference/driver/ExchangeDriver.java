@@ -65,6 +65,13 @@ public final class ExchangeDriver implements AutoCloseable {
         executeInputs();
     }
 
+    /** Advances the log time as an idle cluster does, with an empty batch every 500 ms. */
+    public void advanceTimeWithoutOutage(long durationMs) {
+        for (long remainingMs = durationMs; remainingMs >= 0; remainingMs -= 500) {
+            advanceTime(Math.min(remainingMs, 500));
+        }
+    }
+
     public long getTimeMs() {
         return timeMs;
     }

@@ -1,9 +1,11 @@
 package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Arithmetic.multiply;
+import static com.lucerna.exchange.reference.model.Rejection.checkField;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.AdminSignatureInput;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
@@ -14,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.RevokeKeyDecoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SetAccountDecoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountLimitsDecoder;
 import com.lucerna.exchange.protocol.sbe.SetDisconnectGraceDecoder;
 import com.lucerna.exchange.protocol.sbe.SetEpochScheduleDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
@@ -61,12 +64,18 @@ final class Administration {
         require(
                 verifier.verifySignature(genesis.getAdminPublicKey(), signedBytes, signature),
                 ResultCode.BAD_SIGNATURE);
+        require(
+                !state.hasRules(RulesVersion.V3)
+                        || request.adminSequence() - 1 <= 1L << 62
+                        || request.adminSequence() - 1 == state.adminSequence,
+                ResultCode.LIMIT_EXCEEDED);
         state.adminSequence = request.adminSequence();
         for (int index = 0; index < commands.size(); index++) {
             try {
                 runCommand(senderKeyId, commands.get(index));
             } catch (Rejection rejection) {
-                return Outcome.createFromCode(rejection.getCode(), index);
+                return Outcome.describeRejection(
+                        rejection.getCode(), state.hasRules(RulesVersion.V3) ? rejection.getFieldId() : 0, index);
             }
         }
         return Outcome.createFromCode(ResultCode.OK, commands.size());
@@ -75,14 +84,17 @@ final class Administration {
     private void runCommand(int senderKeyId, EncodedMessage message) {
         switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
             case SetAccountDecoder command -> setAccount(command);
+            case SetAccountLimitsDecoder command ->
+                setLimits(
+                        state.getAccount(command.accountId()).id, command.maxOpenOrders(), command.requestsPerSecond());
             case IssueKeyDecoder command -> issueKey(command);
             case RevokeKeyDecoder command -> revokeKey(senderKeyId, command.keyId());
             case SetMarketDecoder command -> setMarket(MarketParameters.decodeCommand(command));
             case SetMarketModeDecoder command -> {
                 List<Market> markets = state.selectMarkets(command.marketId());
-                require(
-                        command.mode() != MarketMode.SETTLING && command.mode() != MarketMode.DELISTED,
-                        ResultCode.INVALID_PARAMETER);
+                checkField(
+                        SetMarketModeDecoder.modeId(),
+                        command.mode() != MarketMode.SETTLING && command.mode() != MarketMode.DELISTED);
                 require(
                         command.marketId() == 0 || markets.getFirst().mode != MarketMode.SETTLING,
                         ResultCode.MARKET_MODE);
@@ -101,18 +113,18 @@ final class Administration {
             }
             case SettleFundingDecoder command -> {
                 List<Market> markets = state.selectMarkets(command.marketId());
-                checkRange(command.ratePpb(), -50_000_000, 50_000_000);
+                checkRange(SettleFundingDecoder.ratePpbId(), command.ratePpb(), -50_000_000, 50_000_000);
                 markets.forEach(market -> pricing.applyFundingRate(market, command.ratePpb()));
             }
             case SetEpochScheduleDecoder command -> {
-                checkRange(command.anchorTimeMs(), 0, 1L << 60);
-                checkRange(command.epochLengthMs(), 100, DAY_MS);
+                checkRange(SetEpochScheduleDecoder.anchorTimeMsId(), command.anchorTimeMs(), 0, 1L << 60);
+                checkRange(SetEpochScheduleDecoder.epochLengthMsId(), command.epochLengthMs(), 100, DAY_MS);
                 state.epochAnchorTimeMs = command.anchorTimeMs();
                 state.epochLengthMs = command.epochLengthMs();
             }
             case SetWithdrawalsPausedDecoder command -> state.areWithdrawalsPaused = command.isPaused() == Flag.YES;
             case SetDisconnectGraceDecoder command -> {
-                checkRange(command.graceMs(), 0, 3_600_000);
+                checkRange(SetDisconnectGraceDecoder.graceMsId(), command.graceMs(), 0, 3_600_000);
                 state.disconnectGraceMs = command.graceMs();
             }
             case null, default -> throw new Rejection(ResultCode.MALFORMED);
@@ -120,17 +132,21 @@ final class Administration {
     }
 
     private void setAccount(SetAccountDecoder command) {
-        checkRange(command.accountId(), 0, ExchangeState.MAX_ID);
-        require(command.maxOpenOrders() >= 0 && command.requestsPerSecond() >= 0, ResultCode.INVALID_PARAMETER);
-        Account account = state.ensureAccount(command.accountId());
-        account.maxOpenOrders =
-                command.maxOpenOrders() == 0 ? Account.DEFAULT_MAX_OPEN_ORDERS : command.maxOpenOrders();
-        account.requestsPerSecond = command.requestsPerSecond();
+        checkRange(SetAccountDecoder.accountIdId(), command.accountId(), 0, ExchangeState.MAX_ID);
+        setLimits(command.accountId(), command.maxOpenOrders(), command.requestsPerSecond());
+    }
+
+    private void setLimits(int accountId, int maxOpenOrders, int requestsPerSecond) {
+        checkRange(SetAccountDecoder.maxOpenOrdersId(), maxOpenOrders, 0, Integer.MAX_VALUE);
+        checkRange(SetAccountDecoder.requestsPerSecondId(), requestsPerSecond, 0, Integer.MAX_VALUE);
+        Account account = state.ensureAccount(accountId);
+        account.maxOpenOrders = maxOpenOrders == 0 ? Account.DEFAULT_MAX_OPEN_ORDERS : maxOpenOrders;
+        account.requestsPerSecond = requestsPerSecond;
     }
 
     private void issueKey(IssueKeyDecoder command) {
-        checkRange(command.keyId(), 1, ExchangeState.MAX_ID);
-        require(!command.scopes().isEmpty(), ResultCode.INVALID_PARAMETER);
+        checkRange(IssueKeyDecoder.keyIdId(), command.keyId(), 1, ExchangeState.MAX_ID);
+        checkField(IssueKeyDecoder.scopesId(), !command.scopes().isEmpty());
         require(!state.keys.containsKey(command.keyId()), ResultCode.ALREADY_EXISTS);
         Account account = state.getAccount(command.accountId());
         require(state.keys.size() < ExchangeState.MAX_KEYS, ResultCode.LIMIT_EXCEEDED);
@@ -140,7 +156,7 @@ final class Administration {
 
     private void revokeKey(int senderKeyId, int keyId) {
         require(state.keys.containsKey(keyId) && !state.revokedKeyIds.contains(keyId), ResultCode.UNKNOWN_KEY);
-        require(keyId != senderKeyId, ResultCode.INVALID_PARAMETER);
+        checkField(RevokeKeyDecoder.keyIdId(), keyId != senderKeyId);
         state.revokedKeyIds.add(keyId);
         state.markets.values().forEach(market -> market.sources.remove(keyId));
         sessions.endSessions(session -> session.key.id() == keyId, SessionEndReason.KEY_REVOKED);
@@ -149,15 +165,18 @@ final class Administration {
     private void setMarket(MarketParameters parameters) {
         checkRanges(parameters);
         checkTiers(parameters.tiers);
-        require(
+        checkField(
+                SetMarketDecoder.symbolId(),
                 parameters.symbol.matches("[!-~]+")
                         && state.markets.values().stream()
                                 .noneMatch(other -> other.id != parameters.marketId
-                                        && other.parameters.symbol.equals(parameters.symbol)),
-                ResultCode.INVALID_PARAMETER);
+                                        && other.parameters.symbol.equals(parameters.symbol)));
         BigInteger[] unitAndRemainder =
                 multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));
-        require(unitAndRemainder[1].signum() == 0, ResultCode.INVALID_PARAMETER);
+        checkField(
+                SetMarketDecoder.lotSizeNanosId(),
+                unitAndRemainder[1].signum() == 0
+                        && unitAndRemainder[0].compareTo(BigInteger.valueOf(MAX_NOTIONAL)) <= 0);
         BigInteger largestPrice =
                 BigInteger.valueOf(MAX_NOTIONAL / parameters.maxPositionLots).divide(unitAndRemainder[0]);
         long largestPriceTicks = Arithmetic.clampToRange(largestPrice, 0, Integer.MAX_VALUE);
@@ -165,18 +184,24 @@ final class Administration {
         Market market = state.markets.get(parameters.marketId);
         if (market == null) {
             long maxPriceTicks = parameters.maxPriceTicks == 0 ? largestPriceTicks : parameters.maxPriceTicks;
-            checkRange(maxPriceTicks, 1, largestPriceTicks);
+            checkRange(
+                    parameters.maxPriceTicks == 0
+                            ? SetMarketDecoder.maxPositionLotsId()
+                            : SetMarketDecoder.maxPriceTicksId(),
+                    maxPriceTicks,
+                    1,
+                    largestPriceTicks);
             market = new Market(parameters, unitAndRemainder[0].longValueExact(), maxPriceTicks);
             state.markets.put(market.id, market);
             pricing.startFundingInterval(market);
         } else {
             MarketParameters previous = market.parameters;
-            require(
-                    parameters.tickSizeNanos == previous.tickSizeNanos
-                            && parameters.lotSizeNanos == previous.lotSizeNanos
-                            && (parameters.maxPriceTicks == 0 || parameters.maxPriceTicks == market.maxPriceTicks)
-                            && market.maxPriceTicks <= largestPriceTicks,
-                    ResultCode.INVALID_PARAMETER);
+            checkField(SetMarketDecoder.tickSizeNanosId(), parameters.tickSizeNanos == previous.tickSizeNanos);
+            checkField(SetMarketDecoder.lotSizeNanosId(), parameters.lotSizeNanos == previous.lotSizeNanos);
+            checkField(
+                    SetMarketDecoder.maxPriceTicksId(),
+                    parameters.maxPriceTicks == 0 || parameters.maxPriceTicks == market.maxPriceTicks);
+            checkField(SetMarketDecoder.maxPositionLotsId(), market.maxPriceTicks <= largestPriceTicks);
             market.parameters = parameters;
             if (parameters.fundingIntervalMs != previous.fundingIntervalMs) {
                 pricing.startFundingInterval(market);
@@ -186,39 +211,49 @@ final class Administration {
     }
 
     private static void checkRanges(MarketParameters parameters) {
-        checkRange(parameters.marketId, 1, 256);
-        checkRange(parameters.tickSizeNanos, 1, Long.MAX_VALUE);
-        checkRange(parameters.lotSizeNanos, 1, Long.MAX_VALUE);
-        checkRange(parameters.maxOrderLots, 1, parameters.maxPositionLots);
-        checkRange(parameters.maxPositionLots, 1, Integer.MAX_VALUE);
-        checkRange(parameters.takerFeePpm, 0, 10_000);
-        checkRange(parameters.makerFeePpm, -parameters.takerFeePpm, 10_000);
-        checkRange(parameters.priceBandPpm, 0, Arithmetic.MILLION);
-        checkRange(parameters.liquidationSlippagePpm, 0, Arithmetic.MILLION);
-        checkRange(parameters.liquidationPenaltyPpm, 0, 50_000);
-        checkRange(parameters.maxFundingRatePpm, 0, 50_000);
-        checkRange(parameters.maxBasisPpm, 0, 50_000);
+        checkRange(SetMarketDecoder.marketIdId(), parameters.marketId, 1, 256);
+        checkRange(SetMarketDecoder.tickSizeNanosId(), parameters.tickSizeNanos, 1, Long.MAX_VALUE);
+        checkRange(SetMarketDecoder.lotSizeNanosId(), parameters.lotSizeNanos, 1, Long.MAX_VALUE);
+        checkRange(SetMarketDecoder.maxPositionLotsId(), parameters.maxPositionLots, 1, Integer.MAX_VALUE);
+        checkRange(SetMarketDecoder.maxOrderLotsId(), parameters.maxOrderLots, 1, parameters.maxPositionLots);
+        checkRange(SetMarketDecoder.takerFeePpmId(), parameters.takerFeePpm, 0, 10_000);
+        checkRange(SetMarketDecoder.makerFeePpmId(), parameters.makerFeePpm, -parameters.takerFeePpm, 10_000);
+        checkRange(SetMarketDecoder.priceBandPpmId(), parameters.priceBandPpm, 0, Arithmetic.MILLION);
+        checkRange(
+                SetMarketDecoder.liquidationSlippagePpmId(), parameters.liquidationSlippagePpm, 0, Arithmetic.MILLION);
+        checkRange(SetMarketDecoder.liquidationPenaltyPpmId(), parameters.liquidationPenaltyPpm, 0, 50_000);
+        checkRange(SetMarketDecoder.maxFundingRatePpmId(), parameters.maxFundingRatePpm, 0, 50_000);
+        checkRange(SetMarketDecoder.maxBasisPpmId(), parameters.maxBasisPpm, 0, 50_000);
         if (parameters.fundingIntervalMs != 0) {
-            checkRange(parameters.fundingIntervalMs, 1000, 28_800_000);
+            checkRange(SetMarketDecoder.fundingIntervalMsId(), parameters.fundingIntervalMs, 1000, 28_800_000);
         }
-        checkRange(parameters.indexTimeoutMs, 0, DAY_MS);
-        checkRange(parameters.minSourceCount, 0, 16);
-        checkRange(parameters.impactNotional, 0, MAX_NOTIONAL);
-        checkRange(parameters.maxOpenInterestLots, 0, Long.MAX_VALUE);
+        checkRange(SetMarketDecoder.indexTimeoutMsId(), parameters.indexTimeoutMs, 0, DAY_MS);
+        checkRange(SetMarketDecoder.minSourceCountId(), parameters.minSourceCount, 0, 16);
+        checkRange(SetMarketDecoder.impactNotionalId(), parameters.impactNotional, 0, MAX_NOTIONAL);
+        checkRange(SetMarketDecoder.maxOpenInterestLotsId(), parameters.maxOpenInterestLots, 0, Long.MAX_VALUE);
     }
 
     private static void checkTiers(List<MarketParameters.Tier> tiers) {
-        checkRange(tiers.size(), 1, 8);
-        checkRange(tiers.getFirst().minNotional(), 0, 0);
+        checkRange(SetMarketDecoder.tiersDecoderId(), tiers.size(), 1, 8);
+        checkRange(
+                SetMarketDecoder.TiersDecoder.minNotionalId(), tiers.getFirst().minNotional(), 0, 0);
         var previous = new MarketParameters.Tier(-1, 1000);
         for (MarketParameters.Tier tier : tiers) {
-            checkRange(tier.minNotional(), previous.minNotional() + 1, MAX_NOTIONAL);
-            checkRange(tier.initialMarginPpm(), previous.initialMarginPpm(), Arithmetic.MILLION);
+            checkRange(
+                    SetMarketDecoder.TiersDecoder.minNotionalId(),
+                    tier.minNotional(),
+                    previous.minNotional() + 1,
+                    MAX_NOTIONAL);
+            checkRange(
+                    SetMarketDecoder.TiersDecoder.initialMarginPpmId(),
+                    tier.initialMarginPpm(),
+                    previous.initialMarginPpm(),
+                    Arithmetic.MILLION);
             previous = tier;
         }
     }
 
-    private static void checkRange(long value, long minimum, long maximum) {
-        require(Arithmetic.isInRange(value, minimum, maximum), ResultCode.INVALID_PARAMETER);
+    private static void checkRange(long fieldId, long value, long minimum, long maximum) {
+        checkField(fieldId, Arithmetic.isInRange(value, minimum, maximum));
     }
 }

@@ -46,6 +46,7 @@ final class ExchangeState {
     long outageMs;
     long lastOrderId;
     long adminSequence;
+    long graceEndTimeMs;
     long depositCursor;
     long depositedTotal;
     long withdrawnTotal;

@@ -9,6 +9,10 @@ record Outcome(ResultCode code, OrderStatus status, long orderId, long filledLot
         return new Outcome(code, OrderStatus.NONE, 0, 0, 0, value);
     }
 
+    static Outcome describeRejection(ResultCode code, long fieldId, long commandIndex) {
+        return new Outcome(code, OrderStatus.NONE, fieldId, 0, 0, commandIndex);
+    }
+
     static Outcome describeOrder(ResultCode code, Order order) {
         long remainingLots = order.isActive() ? order.getRemainingLots() : 0;
         return new Outcome(

@@ -78,7 +78,9 @@ final class Pricing {
         market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
         market.indexTimeMs = state.nowMs;
 
-        if (market.mode == MarketMode.OPEN && state.nowMs / 1000 > market.lastSampleSecond) {
+        if (market.mode == MarketMode.OPEN
+                && state.nowMs / 1000 > market.lastSampleSecond
+                && state.nowMs >= state.graceEndTimeMs) {
             market.lastSampleSecond = state.nowMs / 1000;
             sampleBasis(market, computeMaxBasisTicks(market));
             if (market.parameters.fundingIntervalMs > 0) {
@@ -86,7 +88,7 @@ final class Pricing {
             }
         }
         if (!isMarkFrozen(market)) {
-            moveMark(market, computeMarkTicks(market), !wasFresh);
+            moveMark(market, computeMarkTicks(market), !wasFresh || state.nowMs < state.graceEndTimeMs);
         }
         events.emitPriceEvent(market);
         state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;

@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -305,7 +306,11 @@ final class QueryReplies {
                 .deleverageCount(state.deleverageCount)
                 .epochAnchorTimeMs(state.epochAnchorTimeMs)
                 .epochLengthMs(state.epochLengthMs)
-                .adminSequence(state.adminSequence);
+                .adminSequence(state.adminSequence)
+                .nextAccountId(IntStream.iterate(state.accounts.lastKey() + 1, id -> id - 1)
+                        .filter(id -> id <= ExchangeState.MAX_ID && !state.accounts.containsKey(id))
+                        .findFirst()
+                        .orElseThrow());
     }
 
     private static List<Order> selectPage(

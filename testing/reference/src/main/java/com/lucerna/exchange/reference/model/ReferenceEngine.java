@@ -67,6 +67,10 @@ public final class ReferenceEngine implements BatchExecutor {
     public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
         state.position = position;
         registry.countOutage(Math.max(state.nowMs, timeMs) - state.nowMs);
+        if (state.hasRules(RulesVersion.V3) && state.nowMs > 0 && timeMs >= state.nowMs + 5_000) {
+            state.graceEndTimeMs = timeMs + 30_000;
+        }
+        state.isScanRequested |= state.nowMs < state.graceEndTimeMs && state.graceEndTimeMs <= timeMs;
         state.nowMs = Math.max(state.nowMs, timeMs);
         pricing.applyScheduledFunding();
         timers.fireTimers();
@@ -169,6 +173,7 @@ public final class ReferenceEngine implements BatchExecutor {
             registry.clearLaterFields();
             riskScan.returnToVersion2();
             state.triggerCursor = 0;
+            state.graceEndTimeMs = 0;
         }
     }
 

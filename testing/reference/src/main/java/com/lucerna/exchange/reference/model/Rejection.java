@@ -7,16 +7,32 @@ final class Rejection extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ResultCode code;
+    private final long fieldId;
 
     Rejection(ResultCode code) {
+        this(code, 0);
+    }
+
+    private Rejection(ResultCode code, long fieldId) {
         super(code.name(), null, false, false);
         this.code = code;
+        this.fieldId = fieldId;
     }
 
     static void require(boolean condition, ResultCode code) {
         if (!condition) {
             throw new Rejection(code);
         }
+    }
+
+    static void checkField(long fieldId, boolean condition) {
+        if (!condition) {
+            throw new Rejection(ResultCode.INVALID_PARAMETER, fieldId);
+        }
+    }
+
+    long getFieldId() {
+        return fieldId;
     }
 
     ResultCode getCode() {

@@ -205,6 +205,9 @@ final class RiskScan {
             account.isLiquidating = false;
             return true;
         }
+        if (state.nowMs < state.graceEndTimeMs && account.computeEquity() >= 0 && !account.isLiquidating) {
+            return true;
+        }
         Optional<Position> position = liquidation.selectPosition(account);
         if (position.isEmpty()) {
             countDeficit(account);

@@ -60,6 +60,8 @@ final class OutageRunbookTest extends RunbookFixture {
 
             runbooks.runBlock("Index stale", 0);
             assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.MARKET_MODE);
+            runbooks.runBlock("Majority lost", 0);
+            assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.MARKET_MODE);
         }
     }
 

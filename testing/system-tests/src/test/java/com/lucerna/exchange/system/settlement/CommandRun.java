@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** The outcome of one {@code lucerna} command, run in this process. {@code output} has both streams. */
-record CommandRun(int exitCode, String output) {
-    static CommandRun runCommand(Path directory, Object... arguments) {
+public record CommandRun(int exitCode, String output) {
+    public static CommandRun runCommand(Path directory, Object... arguments) {
         var output = new StringWriter();
         var writer = new PrintWriter(output);
         String[] allArguments = Stream.concat(Stream.of(arguments), Stream.of("--dir", directory))
@@ -21,12 +21,12 @@ record CommandRun(int exitCode, String output) {
         return new CommandRun(exitCode, output.toString());
     }
 
-    String expectSuccess() {
+    public String expectSuccess() {
         assertThat(exitCode).as(output).isZero();
         return output;
     }
 
-    String expectFailure() {
+    public String expectFailure() {
         assertThat(exitCode).as(output).isEqualTo(1);
         return output;
     }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.trading.market;
 
-import static com.lucerna.exchange.engine.state.Arithmetic.isInRange;
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkRange;
 
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -9,6 +10,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder.TiersDecoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +34,11 @@ public final class MarketListing {
     public ResultCode setMarket(SetMarketDecoder command) {
         byte[] symbol = new byte[SetMarketDecoder.symbolLength()];
         command.getSymbol(symbol, 0);
-        if (!isInRange(command.marketId(), 1, EngineLimits.MAX_MARKET_ID)
-                || !isAvailableSymbol(symbol, command.marketId())
-                || !hasValidRanges(command)
-                || !hasValidTiers(command.tiers())) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkRanges(command);
+        checkTiers(command.tiers());
+        checkField(SetMarketDecoder.symbolId(), isAvailableSymbol(symbol, command.marketId()));
         Market market = state.markets.findMarket(command.marketId());
         int maxPriceTicks = selectMaxPrice(command, market);
-        if (maxPriceTicks == 0) {
-            return ResultCode.INVALID_PARAMETER;
-        }
         if (market == null) {
             long record = state.markets.table.allocateRecord();
             MarketRecord.MARKET_ID.set(record, command.marketId());
@@ -63,25 +59,34 @@ public final class MarketListing {
         return ResultCode.OK;
     }
 
-    /** Returns the market's highest price, or 0 if the sizes and limits that determine it are invalid. */
+    /** Returns the market's highest price, and checks the sizes and limits that determine it. */
     private static int selectMaxPrice(SetMarketDecoder command, @Nullable Market market) {
         long unit = MarketRecord.computeUnit(command.tickSizeNanos(), command.lotSizeNanos());
-        if (unit == 0) {
-            return 0;
-        }
+        checkField(SetMarketDecoder.lotSizeNanosId(), unit != 0);
         long limitTicks = Math.min(Integer.MAX_VALUE, EngineLimits.MAX_NOTIONAL / unit / command.maxPositionLots());
         long defaultTicks = market == null ? limitTicks : MarketRecord.MAX_PRICE_TICKS.get(market.record);
         long maxPriceTicks = command.maxPriceTicks() == 0 ? defaultTicks : command.maxPriceTicks();
-        boolean keepsFixedValues = market == null
-                || (maxPriceTicks == defaultTicks
-                        && command.tickSizeNanos() == MarketRecord.TICK_SIZE_NANOS.get(market.record)
-                        && command.lotSizeNanos() == MarketRecord.LOT_SIZE_NANOS.get(market.record));
-        return keepsFixedValues && isInRange(maxPriceTicks, 1, limitTicks) ? (int) maxPriceTicks : 0;
+        if (market != null) {
+            checkField(
+                    SetMarketDecoder.tickSizeNanosId(),
+                    command.tickSizeNanos() == MarketRecord.TICK_SIZE_NANOS.get(market.record));
+            checkField(
+                    SetMarketDecoder.lotSizeNanosId(),
+                    command.lotSizeNanos() == MarketRecord.LOT_SIZE_NANOS.get(market.record));
+            checkField(SetMarketDecoder.maxPriceTicksId(), maxPriceTicks == defaultTicks);
+        }
+        boolean setsPrice = market == null && command.maxPriceTicks() != 0;
+        checkRange(
+                setsPrice ? SetMarketDecoder.maxPriceTicksId() : SetMarketDecoder.maxPositionLotsId(),
+                maxPriceTicks,
+                1,
+                limitTicks);
+        return (int) maxPriceTicks;
     }
 
     private boolean isAvailableSymbol(byte[] symbol, int marketId) {
         int length = 0;
-        while (length < symbol.length && isInRange(symbol[length], 0x21, 0x7E)) {
+        while (length < symbol.length && symbol[length] >= 0x21 && symbol[length] <= 0x7E) {
             length++;
         }
         boolean isPadded = Arrays.equals(symbol, Arrays.copyOf(Arrays.copyOf(symbol, length), symbol.length));
@@ -92,36 +97,44 @@ public final class MarketListing {
                                 other.id != marketId && Arrays.equals(symbol, MarketRecord.SYMBOL.get(other.record)));
     }
 
-    private static boolean hasValidRanges(SetMarketDecoder command) {
-        return isInRange(command.maxOrderLots(), 1, command.maxPositionLots())
-                && command.maxPositionLots() <= Integer.MAX_VALUE
-                && isInRange(command.takerFeePpm(), 0, MAX_FEE_PPM)
-                && isInRange(command.makerFeePpm(), -command.takerFeePpm(), MAX_FEE_PPM)
-                && isInRange(command.priceBandPpm(), 0, Arithmetic.MILLION)
-                && isInRange(command.liquidationSlippagePpm(), 0, Arithmetic.MILLION)
-                && isInRange(command.liquidationPenaltyPpm(), 0, MAX_SMALL_RATE_PPM)
-                && isInRange(command.maxFundingRatePpm(), 0, MAX_SMALL_RATE_PPM)
-                && isInRange(command.maxBasisPpm(), 0, MAX_SMALL_RATE_PPM)
-                && (command.fundingIntervalMs() == 0
-                        || isInRange(command.fundingIntervalMs(), MIN_FUNDING_INTERVAL_MS, MAX_FUNDING_INTERVAL_MS))
-                && isInRange(command.indexTimeoutMs(), 0, MAX_INDEX_TIMEOUT_MS)
-                && isInRange(command.minSourceCount(), 0, EngineLimits.MAX_PRICE_SOURCES)
-                && isInRange(command.impactNotional(), 0, EngineLimits.MAX_NOTIONAL)
-                && command.maxOpenInterestLots() >= 0;
+    private static void checkRanges(SetMarketDecoder command) {
+        checkRange(SetMarketDecoder.marketIdId(), command.marketId(), 1, EngineLimits.MAX_MARKET_ID);
+        checkRange(SetMarketDecoder.tickSizeNanosId(), command.tickSizeNanos(), 1, Long.MAX_VALUE);
+        checkRange(SetMarketDecoder.lotSizeNanosId(), command.lotSizeNanos(), 1, Long.MAX_VALUE);
+        checkRange(SetMarketDecoder.maxPositionLotsId(), command.maxPositionLots(), 1, Integer.MAX_VALUE);
+        checkRange(SetMarketDecoder.maxOrderLotsId(), command.maxOrderLots(), 1, command.maxPositionLots());
+        checkRange(SetMarketDecoder.takerFeePpmId(), command.takerFeePpm(), 0, MAX_FEE_PPM);
+        checkRange(SetMarketDecoder.makerFeePpmId(), command.makerFeePpm(), -command.takerFeePpm(), MAX_FEE_PPM);
+        checkRange(SetMarketDecoder.priceBandPpmId(), command.priceBandPpm(), 0, Arithmetic.MILLION);
+        checkRange(
+                SetMarketDecoder.liquidationSlippagePpmId(), command.liquidationSlippagePpm(), 0, Arithmetic.MILLION);
+        checkRange(SetMarketDecoder.liquidationPenaltyPpmId(), command.liquidationPenaltyPpm(), 0, MAX_SMALL_RATE_PPM);
+        checkRange(SetMarketDecoder.maxFundingRatePpmId(), command.maxFundingRatePpm(), 0, MAX_SMALL_RATE_PPM);
+        checkRange(SetMarketDecoder.maxBasisPpmId(), command.maxBasisPpm(), 0, MAX_SMALL_RATE_PPM);
+        if (command.fundingIntervalMs() != 0) {
+            checkRange(
+                    SetMarketDecoder.fundingIntervalMsId(),
+                    command.fundingIntervalMs(),
+                    MIN_FUNDING_INTERVAL_MS,
+                    MAX_FUNDING_INTERVAL_MS);
+        }
+        checkRange(SetMarketDecoder.indexTimeoutMsId(), command.indexTimeoutMs(), 0, MAX_INDEX_TIMEOUT_MS);
+        checkRange(SetMarketDecoder.minSourceCountId(), command.minSourceCount(), 0, EngineLimits.MAX_PRICE_SOURCES);
+        checkRange(SetMarketDecoder.impactNotionalId(), command.impactNotional(), 0, EngineLimits.MAX_NOTIONAL);
+        checkRange(SetMarketDecoder.maxOpenInterestLotsId(), command.maxOpenInterestLots(), 0, Long.MAX_VALUE);
     }
 
-    private static boolean hasValidTiers(SetMarketDecoder.TiersDecoder tiers) {
-        boolean isValid = isInRange(tiers.count(), 1, EngineLimits.MAX_TIERS);
+    private static void checkTiers(TiersDecoder tiers) {
+        checkRange(SetMarketDecoder.tiersDecoderId(), tiers.count(), 1, EngineLimits.MAX_TIERS);
         long previousNotional = -1;
         int previousPpm = MIN_INITIAL_MARGIN_PPM;
-        while (isValid && tiers.hasNext()) {
+        while (tiers.hasNext()) {
             long maxNotional = previousNotional < 0 ? 0 : EngineLimits.MAX_NOTIONAL;
-            isValid = isInRange(tiers.next().minNotional(), previousNotional + 1, maxNotional)
-                    && isInRange(tiers.initialMarginPpm(), previousPpm, Arithmetic.MILLION);
+            checkRange(TiersDecoder.minNotionalId(), tiers.next().minNotional(), previousNotional + 1, maxNotional);
+            checkRange(TiersDecoder.initialMarginPpmId(), tiers.initialMarginPpm(), previousPpm, Arithmetic.MILLION);
             previousNotional = tiers.minNotional();
             previousPpm = tiers.initialMarginPpm();
         }
-        return isValid;
     }
 
     private static void storeParameters(SetMarketDecoder command, long record) {

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.engine.trading.market;
 
+import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
+
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
@@ -26,9 +28,9 @@ public final class MarketModes {
         if (markets == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
-        if (command.mode() == MarketMode.SETTLING || command.mode() == MarketMode.DELISTED) {
-            return ResultCode.INVALID_PARAMETER;
-        }
+        checkField(
+                SetMarketModeDecoder.modeId(),
+                command.mode() != MarketMode.SETTLING && command.mode() != MarketMode.DELISTED);
         if (command.marketId() != 0 && markets[0].hasMode(MarketMode.SETTLING)) {
             return ResultCode.MARKET_MODE;
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -125,7 +126,10 @@ public final class PriceOracle {
         MarketRecord.INDEX_PRICE_TICKS.set(record, (int) indexTicks);
         MarketRecord.INDEX_TIME_MS.set(record, nowMs);
         long maxBasisTicks = computeMaxBasisTicks(market);
-        if (market.hasMode(MarketMode.OPEN) && nowMs / 1000 > MarketRecord.LAST_SAMPLE_SECOND.get(record)) {
+        // Traders control both samples, and could use them to bankrupt an account that the grace period spares.
+        if (market.hasMode(MarketMode.OPEN)
+                && !OutageGrace.isActive(state)
+                && nowMs / 1000 > MarketRecord.LAST_SAMPLE_SECOND.get(record)) {
             MarketRecord.LAST_SAMPLE_SECOND.set(record, nowMs / 1000);
             sampleBasis(market, indexTicks, maxBasisTicks);
             funding.samplePremium(market, indexTicks);
@@ -134,7 +138,7 @@ public final class PriceOracle {
         if (markTicks != market.getMarkTicks() || !wasFresh) {
             state.requestRiskScan();
         }
-        moveMark(market, markTicks, !wasFresh);
+        moveMark(market, markTicks, !wasFresh || OutageGrace.isActive(state));
         events.emitPriceEvent(market);
     }
 

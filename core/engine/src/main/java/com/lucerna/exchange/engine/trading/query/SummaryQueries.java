@@ -128,7 +128,17 @@ final class SummaryQueries {
                 .deleverageCount(GlobalRecord.DELEVERAGE_COUNT.get(global))
                 .epochAnchorTimeMs(GlobalRecord.EPOCH_ANCHOR_TIME_MS.get(global))
                 .epochLengthMs(GlobalRecord.EPOCH_LENGTH_MS.get(global))
-                .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global));
+                .adminSequence(GlobalRecord.ADMIN_SEQUENCE.get(global))
+                .nextAccountId(findNextAccountId());
+    }
+
+    /** Returns the id after the highest or, if a deposit has taken the last id, the highest unused one. */
+    private int findNextAccountId() {
+        int accountId = Math.min(accounts.getMaxAccountId() + 1, EngineLimits.MAX_ID);
+        while (accounts.hasAccount(accountId)) {
+            accountId--;
+        }
+        return accountId;
     }
 
     private static void describeMarket(Market market, MarketsReplyEncoder.MarketsEncoder row) {

@@ -15,6 +15,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
@@ -168,6 +169,9 @@ public final class RiskScan {
                 accounts.table.prepareWrite(account);
                 AccountRecord.IS_LIQUIDATING.set(account, 0);
             }
+            return true;
+        }
+        if (OutageGrace.isActive(state) && margin.equity >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0) {
             return true;
         }
         long position = liquidator.findLiquidatablePosition(account);

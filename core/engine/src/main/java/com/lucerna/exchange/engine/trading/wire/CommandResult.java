@@ -30,6 +30,11 @@ public final class CommandResult {
         this.workCount = workCount;
     }
 
+    /** An administration has no order, so its result carries the field in place of the order id. */
+    public void setInvalidFieldId(int fieldId) {
+        ResultRecord.ORDER_ID.set(record, fieldId);
+    }
+
     public void setValue(long value) {
         ResultRecord.VALUE.set(record, value);
     }

@@ -1,0 +1,82 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.SetAccountLimitsEncoder;
+import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class AdministrationScenarioTest extends ScenarioSupport {
+    @Test
+    void outageGivesSolventAccountsThirtySecondsToAddMargin() {
+        createTrader(A, 1_100);
+        createTrader(B, 1_600);
+        createTrader(C, 1_600);
+        createAmpleTraders(D);
+        List.of(A, B, C).forEach(accountId -> executeTrade(accountId, D, 100, 100));
+        driver.advanceTime(5_000);
+        reportPrice(1, 86);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).as("the bankrupt account").isZero();
+
+        for (int second = 1; second < 30; second++) {
+            driver.advanceTime(1_000);
+        }
+        driver.advanceTime(999);
+        assertThat(getPositionLots(B)).isEqualTo(100);
+        driver.depositCash(C, convertToCash(1_000));
+        driver.drainPendingWork();
+        driver.advanceTime(1);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(B)).isLessThan(100);
+        assertThat(getPositionLots(C)).isEqualTo(100);
+    }
+
+    @Test
+    void shorterPauseGivesNoGrace() {
+        createTrader(B, 1_600);
+        createAmpleTraders(D);
+        executeTrade(B, D, 100, 100);
+        driver.advanceTime(4_999);
+        reportPrice(1, 86);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(B)).isLessThan(100);
+    }
+
+    @Test
+    void rulesVersion2KnowsNoLaterCommandAndNamesNoField() {
+        EncodedMessage setLimits =
+                EncodedMessage.encodeMessage(new SetAccountLimitsEncoder(), command -> command.accountId(ORACLE));
+        parameters.takerFeePpm = 10_001;
+        assertThat(administerNext(setLimits).code()).isEqualTo(ResultCode.OK);
+        assertThat(administerNext(parameters.encodeCommand()).orderId()).isEqualTo(SetMarketDecoder.takerFeePpmId());
+
+        executor.setRulesVersion(RulesVersion.V3 - 1);
+        assertThat(administerNext(setLimits).code()).isEqualTo(ResultCode.MALFORMED);
+        assertThat(administerNext(parameters.encodeCommand()).orderId()).isZero();
+    }
+
+    @Test
+    void noCommandUsesUpTheSequenceNumbers() {
+        assertThat(administer(Long.MAX_VALUE).code()).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(administer((1L << 62) + 1).code()).isEqualTo(ResultCode.OK);
+        assertThat(administerNext(parameters.encodeCommand()).code()).isEqualTo(ResultCode.OK);
+    }
+
+    private ResultDecoder administerNext(EncodedMessage command) {
+        return administer(driver.queryExchange().adminSequence() + 1, command);
+    }
+
+    private ResultDecoder administer(long adminSequence, EncodedMessage... commands) {
+        return driver.sendCommand(
+                Limits.ADMIN_KEY_ID,
+                Commands.encodeAdminister(adminSequence, EncodedMessage.joinList(List.of(commands))));
+    }
+}
