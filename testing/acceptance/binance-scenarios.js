@@ -49,7 +49,8 @@ function openSocket(path) {
 
 before(async () => {
   await deployment.run("cluster", "up");
-  await deployment.run("admin", "set-market", symbol, "index_timeout_ms=0", "max_basis_ppm=0");
+  const steps = ["--tick=0.01", "--lot=0.001"];
+  await deployment.run("admin", "set-market", symbol, ...steps, "index_timeout_ms=0", "max_basis_ppm=0");
   oracle = await deployment.createAccount("read,oracle");
   await setPrice(100);
   makerAccount = await deployment.createAccount("read,trade");
