@@ -135,4 +135,9 @@ final class TradingEngine implements Engine {
             throw new IllegalStateException("the engine is closed");
         }
     }
+
+    @Override
+    public void pollSessionStage() {
+        batchExecutor.pollSessionStage();
+    }
 }
