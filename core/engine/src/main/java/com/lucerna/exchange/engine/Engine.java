@@ -103,7 +103,4 @@ public interface Engine extends AutoCloseable {
     /** Frees the memory. An open {@link FrozenState} stays valid, and then closing it frees the memory. Idempotent. */
     @Override
     void close();
-
-    /** Handles the sessions of the batch in progress. A second thread that calls it once must keep calling it. */
-    default void pollSessionStage() {}
 }

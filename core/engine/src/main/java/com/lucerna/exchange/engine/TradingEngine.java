@@ -135,9 +135,4 @@ final class TradingEngine implements Engine {
             throw new IllegalStateException("the engine is closed");
         }
     }
-
-    @Override
-    public void pollSessionStage() {
-        batchExecutor.pollSessionStage();
-    }
 }

@@ -52,7 +52,6 @@ public final class BatchExecutor {
     private final Connections connections;
     private final RequestSequencer sequencer;
     private final InputPrefetcher prefetcher;
-    private final SessionStage sessionStage;
     private final SourceInputDecoder source = new SourceInputDecoder();
     private final LoginInputDecoder login = new LoginInputDecoder();
     private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
@@ -93,7 +92,6 @@ public final class BatchExecutor {
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state, input, orders, massCancels, ledger, oracle, triggers, administration, result);
         sequencer = new RequestSequencer(state, input, connections, dispatcher, events, result);
-        sessionStage = new SessionStage(state, input, sequencer, prefetcher, dispatcher, events, result);
     }
 
     /** See {@link Engine#execute}. */
@@ -135,10 +133,6 @@ public final class BatchExecutor {
         }
     }
 
-    public void pollSessionStage() {
-        sessionStage.pollRun();
-    }
-
     public boolean hasPendingWork() {
         return riskScan.hasWork()
                 || state.timers.isDue(state.getNowMs())
@@ -155,17 +149,6 @@ public final class BatchExecutor {
     private void executeInputs(long firstMessage, long endMessage) {
         shardId = 0;
         for (long message = firstMessage; message < endMessage; ) {
-            // Only one thread may copy records for a frozen view.
-            if (sessionStage.isAttached() && !state.store.isViewOpen()) {
-                if (WireFields.TEMPLATE_ID.get(message) == RequestsInputDecoder.TEMPLATE_ID) {
-                    message = sessionStage.executeRun(message, endMessage, shardId);
-                }
-                if (message < endMessage) {
-                    executeInput(message);
-                    message = WireFields.getNextMessage(message);
-                }
-                continue;
-            }
             long windowEnd = prefetcher.prefetchInputs(message, endMessage);
             for (; message < windowEnd; message = WireFields.getNextMessage(message)) {
                 executeInput(message);

@@ -126,34 +126,6 @@ final class InputPrefetcher {
         return nextInput;
     }
 
-    /** Prefetches for commands whose sessions {@link SessionStage} has handled. */
-    void prefetchTickets(long firstTicket, long endTicket, int ticketBytes) {
-        long place = places;
-        long cancel = cancels;
-        long amend = amends;
-        for (long ticket = firstTicket; ticket < endTicket; ticket += ticketBytes) {
-            long message = SessionStage.MESSAGE.get(ticket);
-            int templateId = WireFields.TEMPLATE_ID.get(message);
-            Prefetcher.touchRecord(accounts.getAccount(SessionRecord.ACCOUNT_ID.get(ticket)));
-            place = appendEntry(
-                    place,
-                    message,
-                    ticket,
-                    countIfEqual(templateId, PlaceOrderDecoder.TEMPLATE_ID)
-                            + countIfEqual(templateId, PlaceConditionalOrderDecoder.TEMPLATE_ID));
-            cancel = appendEntry(cancel, message, ticket, countIfEqual(templateId, CancelOrderDecoder.TEMPLATE_ID));
-            amend = appendEntry(amend, message, ticket, countIfEqual(templateId, AmendOrderDecoder.TEMPLATE_ID));
-        }
-        framesEnd = frames;
-        placesEnd = place;
-        cancelsEnd = cancel;
-        amendsEnd = amend;
-        for (Runnable stage : stages) {
-            stage.run();
-        }
-        makers.finishWalks(MAX_EXTRA_MAKER_STAGE_COUNT);
-    }
-
     private long collectCommands(long firstInput, long endAddress) {
         long frame = firstInput;
         long frameEntry = frames;

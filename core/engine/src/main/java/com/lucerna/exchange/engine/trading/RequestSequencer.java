@@ -93,23 +93,6 @@ final class RequestSequencer {
         }
     }
 
-    /** Returns the writable session of a frame whose commands are all new and current, or no record and changes nothing. */
-    long admitNewRequests(long frame, int commandCount, long nowMs) {
-        long session =
-                connections.findConnectedSession(WireFields.SESSION_ID.get(frame), WireFields.CONNECTION_ID.get(frame));
-        if (session == NO_RECORD
-                || checkRequests(frame, session, commandCount) != null
-                || WireFields.FIRST_SEQUENCE.get(frame) <= SessionRecord.LAST_SEQUENCE.get(session)
-                || (WireFields.EXPIRES_AT_MS.get(frame) != 0 && nowMs > WireFields.EXPIRES_AT_MS.get(frame))) {
-            return NO_RECORD;
-        }
-        sessions.table.prepareWrite(session);
-        long confirmedSequence = getConfirmedSequence(frame, session);
-        results.discardResults(session, results.countResultsUpTo(session, confirmedSequence));
-        SessionRecord.CONFIRMED_SEQUENCE.set(session, confirmedSequence);
-        return session;
-    }
-
     private @Nullable IgnoreReason checkRequests(long frame, long session, int commandCount) {
         long firstSequence = WireFields.FIRST_SEQUENCE.get(frame);
         if (commandCount < 1
