@@ -112,7 +112,7 @@ public final class Controller implements AutoCloseable {
                 .mapToObj(index -> administrator.openSession(plan.getOracleKeyId(index), 0))
                 .toList();
         priceReporter = new PriceReporter(administrator.getThread(), sources);
-        administrator.runTask(priceReporter::reportPrices);
+        administrator.runTask(priceReporter::reportStartPrices);
         insuranceSession = administrator.openSession(plan.getInsuranceKeyId(), 0);
         systemBalances.subtractSurplus(readSystemAccounts());
         if (testbed.access() != Testbed.Access.REMOTE

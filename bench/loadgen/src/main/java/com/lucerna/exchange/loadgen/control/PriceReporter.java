@@ -12,10 +12,13 @@ import java.util.function.Consumer;
 
 /** Reports the workload's oracle prices through one or more sources. Methods run on the controller's thread. */
 final class PriceReporter {
+    private static final double PRELOAD_INTERVAL_SECONDS = 1;
+
     private final ClientThread thread;
     private final List<ClientSession> sources;
     private final OraclePrices prices;
     private final int[] marketIds;
+    private boolean areUpdatesScheduled;
 
     PriceReporter(ClientThread thread, List<ClientSession> sources) {
         this.thread = thread;
@@ -37,8 +40,23 @@ final class PriceReporter {
                         })));
     }
 
+    /** Keeps the index fresh until the run starts, because a stale market refuses the preload's leveraged positions. */
+    CompletableFuture<Boolean> reportStartPrices() {
+        thread.superviseTask(Futures.repeatWhile(() -> thread.createDelay(PRELOAD_INTERVAL_SECONDS)
+                .thenCompose(_ -> {
+                    if (areUpdatesScheduled) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    CompletableFuture<Boolean> report = reportPrices();
+                    thread.flushSessions();
+                    return report.thenApply(_ -> true);
+                })));
+        return reportPrices();
+    }
+
     /** Sends each update of the run, and then passes it to {@code updateListener}. */
     void scheduleUpdates(Consumer<OraclePrices> updateListener) {
+        areUpdatesScheduled = true;
         long updateNs = prices.getNextUpdateNs();
         if (updateNs / 1e9 < thread.getContext().getWorkload().getDurationSeconds()) {
             thread.scheduleAt(updateNs / 1e9, () -> {

@@ -1,14 +1,5 @@
 package com.lucerna.exchange.engine.trading.wire;
 
-import com.lucerna.exchange.protocol.MessageVersions;
-import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
-import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
-import com.lucerna.exchange.engine.state.Sides;
-import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
-import com.lucerna.exchange.protocol.MessageWriter;
-import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
-import com.lucerna.exchange.protocol.sbe.TimeInForce;
-import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.RulesVersion;
@@ -16,10 +7,19 @@ import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ClientOrderIds;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageValidator;
+import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,14 +32,14 @@ public final class InputBuffer {
     /** Lets the prefetcher read a block and a text that the end of a malformed list cuts off. */
     private static final int SLACK_BYTES = 512;
 
-private static final int VERSION_SHIFT = 24;
-private static final int REQUESTS_HEADER = MessageWriter.getHeader(RequestsInputDecoder.TEMPLATE_ID);
-private static final int PLACE_HEADER = MessageWriter.getHeader(PlaceOrderDecoder.TEMPLATE_ID);
-private static final int CANCEL_HEADER = MessageWriter.getHeader(CancelOrderDecoder.TEMPLATE_ID);
-private static final int AMEND_HEADER = MessageWriter.getHeader(AmendOrderDecoder.TEMPLATE_ID);
-private static final int MAX_TIME_IN_FORCE = TimeInForce.GTD.value();
-private static final int MAX_SELF_TRADE_MODE = SelfTradeMode.CANCEL_BOTH.value();
-private static final int ORDER_FLAGS = 0b111;
+    private static final int VERSION_SHIFT = 24;
+    private static final int REQUESTS_HEADER = MessageWriter.getHeader(RequestsInputDecoder.TEMPLATE_ID);
+    private static final int PLACE_HEADER = MessageWriter.getHeader(PlaceOrderDecoder.TEMPLATE_ID);
+    private static final int CANCEL_HEADER = MessageWriter.getHeader(CancelOrderDecoder.TEMPLATE_ID);
+    private static final int AMEND_HEADER = MessageWriter.getHeader(AmendOrderDecoder.TEMPLATE_ID);
+    private static final int MAX_TIME_IN_FORCE = TimeInForce.GTD.value();
+    private static final int MAX_SELF_TRADE_MODE = SelfTradeMode.CANCEL_BOTH.value();
+    private static final int ORDER_FLAGS = 0b111;
 
     private final ExchangeState state;
     private final Region region;
@@ -64,23 +64,37 @@ private static final int ORDER_FLAGS = 0b111;
 
     /** Returns the template id of a message that is well formed under the rules in force, or {@link #MALFORMED}. */
     public int classifyMessage(MessageRole role, long message, int length) {
-return isFrequentRequest(role, message, length) ? WireFields.TEMPLATE_ID.get(message) : classifyBySchema(role, message, length); }
+        return isFrequentRequest(role, message, length)
+                ? WireFields.TEMPLATE_ID.get(message)
+                : classifyBySchema(role, message, length);
+    }
 
-/** Accepts the valid messages of the order path with constants alone, as far as they are valid in every version. */
-private static boolean isFrequentRequest(MessageRole role, long message, int length) {
-int header = UnsafeApi.getInt(message);
-long tail = WireFields.getTail(message);
-long tailLength = message + length - tail;
-if (header >>> VERSION_SHIFT != MessageVersions.FIRST) { return false; }
-if (role == MessageRole.INPUT) { return header == REQUESTS_HEADER && tailLength == Short.BYTES + UnsafeApi.getChar(tail); }
-return role == MessageRole.COMMAND && tailLength == Byte.BYTES + (UnsafeApi.getByte(tail) & 0xFF)
- && (header == CANCEL_HEADER || header == AMEND_HEADER || (header == PLACE_HEADER && hasFirstVersionCodes(message)));
-}
+    /** Accepts the valid messages of the order path with constants alone, as far as they are valid in every version. */
+    private static boolean isFrequentRequest(MessageRole role, long message, int length) {
+        int header = UnsafeApi.getInt(message);
+        long tail = WireFields.getTail(message);
+        long tailLength = message + length - tail;
+        if (header >>> VERSION_SHIFT != MessageVersions.FIRST) {
+            return false;
+        }
+        if (role == MessageRole.INPUT) {
+            return header == REQUESTS_HEADER && tailLength == Short.BYTES + UnsafeApi.getChar(tail);
+        }
+        return role == MessageRole.COMMAND
+                && tailLength == Byte.BYTES + (UnsafeApi.getByte(tail) & 0xFF)
+                && (header == CANCEL_HEADER
+                        || header == AMEND_HEADER
+                        || (header == PLACE_HEADER && hasFirstVersionCodes(message)));
+    }
 
-private static boolean hasFirstVersionCodes(long order) {
-return WireFields.SIDE.get(order) <= Sides.SELL && WireFields.TIME_IN_FORCE.get(order) <= MAX_TIME_IN_FORCE && WireFields.FLAGS.get(order) <= ORDER_FLAGS && WireFields.SELF_TRADE.get(order) <= MAX_SELF_TRADE_MODE; }
+    private static boolean hasFirstVersionCodes(long order) {
+        return WireFields.SIDE.get(order) <= Sides.SELL
+                && WireFields.TIME_IN_FORCE.get(order) <= MAX_TIME_IN_FORCE
+                && WireFields.FLAGS.get(order) <= ORDER_FLAGS
+                && WireFields.SELF_TRADE.get(order) <= MAX_SELF_TRADE_MODE;
+    }
 
-private int classifyBySchema(MessageRole role, long message, int length) {
+    private int classifyBySchema(MessageRole role, long message, int length) {
         int maxVersion = RulesVersion.getMessageVersion(state.getRulesVersion());
         return MessageValidator.isValidRequest(role, maxVersion, bytes, (int) (message - address), length)
                 ? WireFields.TEMPLATE_ID.get(message)
