@@ -1,8 +1,11 @@
 package com.lucerna.exchange.config;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.slf4j.LoggerFactory;
 
 /**
  * The server that a data directory belongs to: the contents of its {@code owner.toml}.
@@ -12,6 +15,9 @@ import java.util.Optional;
  */
 public record DirectoryOwner(int formatVersion, String exchangeId, long historyId, String node, String publicKey) {
     public static final String FILE_NAME = "owner.toml";
+
+    /** The checksum distinguishes a damaged file from that of another server. */
+    record Content(long checksum, DirectoryOwner owner) {}
 
     public DirectoryOwner {
         ConfigChecks.checkFormatVersion(formatVersion);
@@ -38,9 +44,29 @@ public record DirectoryOwner(int formatVersion, String exchangeId, long historyI
                 publicKey);
     }
 
+    /** Returns nothing for a damaged file too, so that a server can repair its disk. */
     public static Optional<DirectoryOwner> findOwner(Path directory) {
         Path file = directory.resolve(FILE_NAME);
-        return Files.exists(file) ? Optional.of(TomlFiles.read(file, DirectoryOwner.class)) : Optional.empty();
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        String cause = "its checksum fails";
+        try {
+            Content content = TomlFiles.read(file, Content.class);
+            if (content.equals(content.owner().createContent())) {
+                return Optional.of(content.owner());
+            }
+        } catch (UserInputException e) {
+            cause = String.valueOf(e.getMessage());
+        }
+        LoggerFactory.getLogger(DirectoryOwner.class).warn("ignoring the damaged file={}: {}", file, cause);
+        return Optional.empty();
+    }
+
+    private Content createContent() {
+        var checksum = new CRC32C();
+        checksum.update(formatOwnerId().getBytes(StandardCharsets.UTF_8));
+        return new Content(checksum.getValue(), this);
     }
 
     public DirectoryOwner withHistoryId(long newHistoryId) {
@@ -64,8 +90,8 @@ public record DirectoryOwner(int formatVersion, String exchangeId, long historyI
     /** As {@link #checkDirectory}, and records this owner in a directory that has none. */
     public void claimDirectory(Path directory) {
         checkDirectory(directory);
-        if (!Files.exists(directory.resolve(FILE_NAME))) {
-            TomlFiles.write(directory.resolve(FILE_NAME), this);
+        if (findOwner(directory).isEmpty()) {
+            TomlFiles.write(directory.resolve(FILE_NAME), createContent());
         }
     }
 

@@ -7,9 +7,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import javax.security.auth.x500.X500Principal;
 
 /** Checks a server's certificate at its start, so that a wrong file is named there and not in its peers' handshakes. */
@@ -30,6 +34,24 @@ public final class CertificateCheck {
         if (!certificate.getSubjectX500Principal().equals(expectedSubject)) {
             throw new UserInputException(
                     file + " has subject " + certificate.getSubjectX500Principal() + ", expected " + expectedSubject);
+        }
+        checkPrivateKey(deployment.getTlsKeyFile(nodeName), certificate);
+    }
+
+    private static void checkPrivateKey(Path keyFile, X509Certificate certificate) {
+        try {
+            byte[] encodedKey = Base64.getMimeDecoder()
+                    .decode(PemCertificate.readText(keyFile).replaceAll("-----[A-Z ]+-----", ""));
+            Signature signature = Signature.getInstance(certificate.getSigAlgName());
+            signature.initSign(KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(encodedKey)));
+            byte[] signatureOfEmptyMessage = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            if (!signature.verify(signatureOfEmptyMessage)) {
+                throw new UserInputException(keyFile + " is not the key of the certificate beside it");
+            }
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new UserInputException(keyFile + " is not a valid key for its certificate", e);
         }
     }
 

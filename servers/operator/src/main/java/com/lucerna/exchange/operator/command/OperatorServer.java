@@ -11,6 +11,7 @@ import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
+import com.lucerna.exchange.operator.service.Futures;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
@@ -33,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -71,9 +73,15 @@ final class OperatorServer {
                 rulesVersion -> Engines.startRestore(OperatorNode.SIGNATURE_VERIFIER, rulesVersion),
                 Thread.ofPlatform().name("snapshot-preload").daemon()::start);
         WarmUp.startCompilerWarmUp();
-        OperatorKeys.checkKeys(deployment, generation, operatorId);
+
         LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
-        TlsCredentials credentials = TlsCredentials.load(deployment, name);
+        // Loading the cryptography takes about as long as validating the log.
+        CompletableFuture<TlsCredentials> pendingCredentials = CompletableFuture.supplyAsync(
+                () -> {
+                    OperatorKeys.checkKeys(deployment, generation, operatorId);
+                    return TlsCredentials.load(deployment, name);
+                },
+                Thread.ofPlatform().name("key-loader").daemon()::start);
         log = SegmentedLog.open(
                 volumes.logVolume(),
                 logSettings,
@@ -81,6 +89,7 @@ final class OperatorServer {
                 writerLoop::wake,
                 backgroundLoop::wake,
                 getLoop(AgentRole.CONSENSUS)::wake);
+        TlsCredentials credentials = Futures.awaitResult(pendingCredentials);
         writerLoop.requestCpu(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
         getLoop(AgentRole.CONSENSUS).requestCpu(CpuRequest.forServer());
         getLoop(AgentRole.ORDER_PORT).requestCpu(CpuRequest.forServer());

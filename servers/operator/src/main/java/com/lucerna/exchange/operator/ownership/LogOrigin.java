@@ -7,8 +7,6 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.consensus.EntryType;
-import com.lucerna.exchange.operator.settings.SnapshotSettings;
-import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
@@ -45,13 +43,13 @@ final class LogOrigin {
         this.deployment = deployment;
         this.cluster = cluster;
         logVolume = volumes.logVolume();
-        snapshotFiles =
-                new SnapshotFiles(volumes.snapshotVolume(), new BlockIo(SnapshotSettings.DEFAULTS.ioBlockKib()));
+        snapshotFiles = volumes.openSnapshotFiles();
     }
 
     Verdict classifyLog() {
+        // A damaged log, such as one without its state file, cannot vote before a leader has corrected it.
         if (!OfflineLogReader.hasLog(logVolume)) {
-            return Verdict.UNKNOWN;
+            return Verdict.OWN;
         }
         try (var log = new OfflineLogReader(logVolume)) {
             if (log.getLastIndex() == 0) {
@@ -65,7 +63,9 @@ final class LogOrigin {
                 return Verdict.OWN;
             }
             Verdict verdict = classifyEntries(log);
-            return verdict == Verdict.UNKNOWN && isSharedByLocalMajority(log) ? Verdict.OWN : verdict;
+            return verdict == Verdict.UNKNOWN && (log.getDamage() != null || isSharedByLocalMajority(log))
+                    ? Verdict.OWN
+                    : verdict;
         }
     }
 

@@ -4,6 +4,9 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.format.BlockIo;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.storage.DirectVolume;
 import com.lucerna.exchange.storage.OwnerTag;
 import com.lucerna.exchange.storage.Volume;
@@ -40,8 +43,13 @@ public record OperatorVolumes(Volume logVolume, Volume snapshotVolume) {
                         + generation + " --id " + operatorId + "'");
             }
         }
+        volumes.openSnapshotFiles().checkExchangeId(owner.exchangeId());
         owner.claimDirectory(logDirectory);
         owner.claimDirectory(snapshotDirectory);
         return volumes;
+    }
+
+    SnapshotFiles openSnapshotFiles() {
+        return new SnapshotFiles(snapshotVolume, new BlockIo(SnapshotSettings.DEFAULTS.ioBlockKib()));
     }
 }

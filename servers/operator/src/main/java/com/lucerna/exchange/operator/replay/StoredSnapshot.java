@@ -1,11 +1,10 @@
 package com.lucerna.exchange.operator.replay;
 
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
-import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
+import com.lucerna.exchange.operator.snapshot.format.ChunkReader;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
@@ -52,17 +51,7 @@ record StoredSnapshot(Path directory, String baseName, SnapshotManifest manifest
 
     /** Reads and verifies {@code chunks} of the manifest. The buffer is valid only during each call of the consumer. */
     void readChunks(List<ChunkDescriptor> chunks, BiConsumer<ChunkDescriptor, ExpandableArrayBuffer> consumer) {
-        BlockIo io = DataLocation.createBlockIo();
-        var buffer = new ExpandableArrayBuffer();
-        try (VolumeFile file = new DirectVolume(directory).open(baseName + SnapshotFiles.CHUNKS)) {
-            for (ChunkDescriptor chunk : chunks) {
-                if (!io.readVerifiedChunk(file, chunk, buffer)) {
-                    throw new UserInputException(directory.resolve(baseName + SnapshotFiles.CHUNKS)
-                            + " is damaged at fileOffset=" + chunk.fileOffset());
-                }
-                consumer.accept(chunk, buffer);
-            }
-        }
+        ChunkReader.readChunks(new DirectVolume(directory), baseName + SnapshotFiles.CHUNKS, chunks, consumer);
     }
 
     RestoredEpoch loadState() {

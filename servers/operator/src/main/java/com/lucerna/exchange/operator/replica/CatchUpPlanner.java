@@ -133,13 +133,17 @@ public final class CatchUpPlanner {
         firstTimeMs = firstTimeMs == 0 ? timeMs : firstTimeMs;
         long startMs = replica.getLastEpochEndTimeMs() > 0 ? replica.getLastEpochEndTimeMs() : firstTimeMs;
         // An announced handoff names its epoch, so an additional one would bring it forward.
-        return !state.getPhase().isPending()
+        boolean isDue = !state.getPhase().isPending()
                 && !status.isSaving()
                 && splitter.isSplitDue(
                         replica.getEpochEntryBytes(),
                         timeMs - startMs,
                         scheduledEndMs - timeMs,
                         status.lastSaveDurationMs());
+        if (isDue) {
+            LOG.info("Dividing the busy epoch={} at entryBytes={}", state.getEpoch(), replica.getEpochEntryBytes());
+        }
+        return isDue;
     }
 
     /** Ends the wait for the checkpoint of a leader that has fallen silent. Call it periodically. */

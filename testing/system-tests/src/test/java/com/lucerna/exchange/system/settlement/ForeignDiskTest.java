@@ -87,6 +87,12 @@ class ForeignDiskTest {
 
         assertRefused(production, "no snapshot or signature shows");
         assertThat(DirectoryOwner.findOwner(production.getDataDirectory(NODE))).isEmpty();
+
+        IoUtil.delete(production.getDataDirectory(NODE).toFile(), false);
+        assertRefused(
+                production,
+                "epoch-0000000006.manifest belongs to exchangeId="
+                        + recorded.exchange().exchangeId());
     }
 
     @ParameterizedTest
@@ -141,6 +147,11 @@ class ForeignDiskTest {
         OperatorKeys.checkKeys(production, 1, 0);
         Path certificateFile = production.getCertificateFile(NODE);
 
+        assertKeyRefused(
+                production,
+                production.getTlsKeyFile("operator-1-1"),
+                production.getTlsKeyFile(NODE),
+                " is not the key");
         assertKeyRefused(
                 production,
                 production.getCertificateFile("operator-1-1"),

@@ -2,13 +2,13 @@ package com.lucerna.exchange.operator.snapshot.format;
 
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.operator.service.Futures;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -66,11 +66,7 @@ public final class ChunkReader {
         }
 
         boolean awaitValidity() {
-            try {
-                return validity.join();
-            } catch (CompletionException e) {
-                throw e.getCause() instanceof RuntimeException cause ? cause : e;
-            }
+            return Futures.awaitResult(validity);
         }
     }
 }

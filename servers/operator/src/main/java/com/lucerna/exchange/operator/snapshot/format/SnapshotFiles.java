@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.CanonicalWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.storage.Volume;
 import com.lucerna.exchange.storage.VolumeFile;
 import java.util.Arrays;
@@ -54,6 +55,19 @@ public final class SnapshotFiles {
     /** Returns nothing for a damaged file, and throws {@link IllegalArgumentException} for an unknown version. */
     public Optional<SnapshotManifest> readManifest(String baseName) {
         return readChecksummed(baseName + MANIFEST).map(SnapshotManifest::readFrom);
+    }
+
+    /** Throws a {@link UserInputException} that names a manifest of another exchange. */
+    public void checkExchangeId(String exchangeId) {
+        for (long epoch : listEpochs(MANIFEST)) {
+            String actualId = readManifest(getBaseName(epoch))
+                    .map(manifest -> manifest.getCheckpoint().exchangeId())
+                    .orElse(exchangeId);
+            if (!actualId.equals(exchangeId)) {
+                throw new UserInputException(
+                        volume + "/" + getBaseName(epoch) + MANIFEST + " belongs to exchangeId=" + actualId);
+            }
+        }
     }
 
     public void writeManifest(String baseName, SnapshotManifest manifest) {

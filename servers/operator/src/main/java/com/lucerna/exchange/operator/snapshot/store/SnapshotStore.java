@@ -9,7 +9,6 @@ import static com.lucerna.exchange.operator.snapshot.format.SnapshotFiles.getBas
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
-import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
@@ -64,6 +63,7 @@ public final class SnapshotStore {
         this.lineage = lineage;
         this.ioBlockKib = ioBlockKib;
         files = openFiles();
+        files.checkExchangeId(lineage.exchangeId());
         NavigableSet<Long> chunkEpochs = files.listEpochs(CHUNKS);
         for (long epoch : files.listEpochs(MANIFEST)) {
             if (chunkEpochs.contains(epoch)) {
@@ -75,12 +75,7 @@ public final class SnapshotStore {
                 reportDamage(getBaseName(epoch) + CHUNKS, "it is missing");
             }
         }
-        for (SnapshotManifest manifest : manifests.values()) {
-            if (!manifest.getCheckpoint().exchangeId().equals(lineage.exchangeId())) {
-                throw new UserInputException("the snapshot of epoch=" + manifest.getEpoch() + " belongs to exchangeId="
-                        + manifest.getCheckpoint().exchangeId());
-            }
-        }
+
         for (long epoch : files.listEpochs(CERTIFICATE)) {
             files.readCertificate(epoch)
                     .filter(lineage::verifyCertificate)
