@@ -167,6 +167,7 @@ test("takes several streams in a URL, and reports those that do not exist", asyn
   combined.socket.send(JSON.stringify({ id: 2, method: "UNSUBSCRIBE", params: ["btcusdt@ticker"] }));
   combined.socket.send(JSON.stringify({ id: 3, method: "LIST_SUBSCRIPTIONS" }));
   assert.deepEqual((await waitForEvent(combined.messages, ({ id }) => id === 3)).result, ["btcusdt@markPrice"]);
+  assert.match(await openSocket("/ws-fapi/v1?streams=btcusdt@depth").closeReason, /not served/);
   assert.match(await openSocket("/ws/mistyped").closeReason, /mistyped is not supported/);
   assert.match(await openSocket("/stream?streams=none@depth").closeReason, /Invalid symbol/);
 });

@@ -27,6 +27,7 @@ final class ConnectionStreams {
     private final Caller caller;
     private final WebSocketOutput output;
     private volatile boolean isCombined;
+    private boolean areMarketStreamsAllowed;
 
     ConnectionStreams(WebApi api, Caller caller, WebSocketOutput output) {
         this.api = api;
@@ -40,6 +41,10 @@ final class ConnectionStreams {
 
     void setCombined(boolean value) {
         isCombined = value;
+    }
+
+    void setMarketStreamsAllowed(boolean value) {
+        areMarketStreamsAllowed = value;
     }
 
     List<String> listNames() {
@@ -81,6 +86,11 @@ final class ConnectionStreams {
     }
 
     private CompletableFuture<Void> startMarketStream(String name, NamedStream stream) {
+        if (!areMarketStreamsAllowed) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER,
+                    "Market streams are not served under /ws-fapi; connect to /ws or /stream.");
+        }
         Object source = caller.getSource();
         return api.getPublicData().submitTask(data -> data.getStreams().addSubscriber(name, source, stream));
     }

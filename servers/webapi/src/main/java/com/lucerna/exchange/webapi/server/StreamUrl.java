@@ -30,6 +30,11 @@ record StreamUrl(List<String> streamNames, boolean isCombined) {
         return new StreamUrl(names, segments.contains("stream"));
     }
 
+    /** Returns whether the connection stays on the thread that carries calls, and so takes no market streams. */
+    static boolean isForCalls(String requestUri) {
+        return requestUri.startsWith("/ws-fapi");
+    }
+
     static boolean isListenKey(String streamName) {
         return !streamName.contains("@") && ApiKey.parseKeyId(streamName) != 0;
     }

@@ -1,23 +1,16 @@
 package com.lucerna.exchange.webapi.server;
 
+import com.lucerna.exchange.transport.EventLoops;
 import com.lucerna.exchange.transport.ServerChannels;
 import com.lucerna.exchange.webapi.access.Caller;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
-import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -28,12 +21,13 @@ import java.net.InetSocketAddress;
 /** Accepts HTTPS and secure WebSocket connections, within limits of count, size and idle time. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
 public final class WebServer implements AutoCloseable {
-    private static final int MAX_REQUEST_BYTES = 64 << 10;
+    static final int MAX_REQUEST_BYTES = 64 << 10;
     private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
 
     private static final int IDLE_TIMEOUT_S = 60;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    private final EventLoopGroup streamLoops = EventLoops.createLoops("web-streams", 1);
     private final InetSocketAddress boundAddress;
 
     public WebServer(
@@ -61,7 +55,7 @@ public final class WebServer implements AutoCloseable {
         return boundAddress;
     }
 
-    private static void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
+    private void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
         channel.pipeline()
                 .addLast(
                         tls.newHandler(channel.alloc()),
@@ -73,33 +67,14 @@ public final class WebServer implements AutoCloseable {
                         new HttpObjectAggregator(MAX_REQUEST_BYTES),
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
-                        new UpgradeHandler(),
+                        new UpgradeHandler(streamLoops),
                         new RestHandler(api, caller),
                         new WebSocketHandler(api, caller, channel));
-    }
-
-    /** Installs the WebSocket protocol when a request asks for it, whatever its path. */
-    private static final class UpgradeHandler extends ChannelInboundHandlerAdapter {
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object message) {
-            if (message instanceof FullHttpRequest request
-                    && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
-                var config = WebSocketServerProtocolConfig.newBuilder()
-                        .websocketPath("/")
-                        .checkStartsWith(true)
-                        .maxFramePayloadLength(MAX_REQUEST_BYTES)
-                        .build();
-                context.pipeline()
-                        .addAfter(context.name(), null, new WebSocketFrameAggregator(MAX_REQUEST_BYTES))
-                        .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config))
-                        .remove(this);
-            }
-            context.fireChannelRead(message);
-        }
     }
 
     @Override
     public void close() {
         channels.close().awaitUninterruptibly();
+        EventLoops.stopLoops(streamLoops);
     }
 }

@@ -43,6 +43,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof HandshakeComplete handshake) {
             isUpgraded = true;
+            streams.setMarketStreamsAllowed(!StreamUrl.isForCalls(handshake.requestUri()));
             caller.startCall(() -> openStreams(StreamUrl.parse(handshake.requestUri())))
                     .exceptionally(failure -> {
                         output.close(

@@ -1,0 +1,70 @@
+package com.lucerna.exchange.webapi.server;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.util.ReferenceCountUtil;
+
+/**
+ * Installs the WebSocket protocol when a request asks for it. A connection that may take market streams first moves to a
+ * thread for streams, so that no number of subscribers delays the thread that carries calls.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
+final class UpgradeHandler extends ChannelInboundHandlerAdapter {
+    private final EventLoopGroup streamLoops;
+    private boolean isMoving;
+
+    UpgradeHandler(EventLoopGroup streamLoops) {
+        this.streamLoops = streamLoops;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (isMoving) {
+            // A client must await the reply to its upgrade request.
+            ReferenceCountUtil.release(message);
+            context.close();
+        } else if (!(message instanceof FullHttpRequest request
+                && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true))) {
+            context.fireChannelRead(message);
+        } else if (StreamUrl.isForCalls(request.uri())) {
+            upgradeConnection(context, request);
+        } else {
+            isMoving = true;
+            context.channel().deregister().addListener(_ -> moveConnection(context, request));
+        }
+    }
+
+    private void moveConnection(ChannelHandlerContext context, FullHttpRequest request) {
+        if (!context.channel().isOpen()) {
+            request.release();
+            return;
+        }
+        streamLoops.register(context.channel()).addListener(registration -> {
+            if (registration.isSuccess()) {
+                upgradeConnection(context, request);
+            } else {
+                request.release();
+            }
+        });
+    }
+
+    private void upgradeConnection(ChannelHandlerContext context, FullHttpRequest request) {
+        var config = WebSocketServerProtocolConfig.newBuilder()
+                .websocketPath("/")
+                .checkStartsWith(true)
+                .maxFramePayloadLength(WebServer.MAX_REQUEST_BYTES)
+                .build();
+        context.pipeline()
+                .addAfter(context.name(), null, new WebSocketFrameAggregator(WebServer.MAX_REQUEST_BYTES))
+                .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config))
+                .remove(this);
+        context.fireChannelRead(request);
+    }
+}
