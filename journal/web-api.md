@@ -143,3 +143,37 @@ Six runs of 725b254 and db708d8, with the web load in every second phase. The we
 The binary p99 moved by -13 to +15%. The generator's lag was 0.3 to 0.7 ms, so the rest is probably the web threads, which wait for
 the six CPUs that 25 polling threads and the disk leave. The one earlier run that met the line had three gateways and three
 workers, and so a CPU for each web thread.
+
+## Subscribers that delay others' calls
+
+Every socket's writes ran on the thread that carries orders. One run of each case on a loaded machine, old and new side by
+side: a second account reads its balance every 10 ms for 10 s, while one client holds 1,000 sockets. Latencies are in ms.
+
+| Sockets | Build | p50 / p99 without them | With them |
+| --- | --- | --- | --- |
+| User data of a key that sends 900 orders a second | 864b79d | 6.1 / 19 | 80 / 1,405 |
+| | 16 streams a key, and a budget for copies | 4.8 / 11 | 4.5 / 17 |
+| 11 market streams each, at 120 trades a second | The same | 5.9 / 14 | 211 / 885 |
+| | Stream connections on their own thread | 5.8 / 16 | 8.1 / 33 |
+
+A count alone would still let a key multiply a mass cancel by 16, hence the budget. A budget for market streams would close
+ordinary subscribers in a busy market, hence the thread. A connection moves at its upgrade, chosen by its path: moving it at its
+first subscription would have to carry pending replies across threads.
+
+## Binance's SDK
+
+- Depth events start their range at the previous event's `u`. A snapshot is always a state that the stream has had, so the next
+  event then satisfies `U <= lastUpdateId <= u`.
+- The SDK percent-encodes the values that it signs over WebSocket, and the release signed them plain. Both are accepted.
+- Both clients now send stops to `algoOrder`, and CCXT refuses them unless `orderTypes` lists them.
+- A leverage for each account would be a new margin rule. Refusing the call stops most bots, and echoing it would be false, so the
+  reply gives the leverage in force.
+
+## A second profile of a call
+
+At 2,500 calls a second on each of two gateways, on a loaded machine, a call cost the web thread 136 to 163 µs. Of 868 CPU samples,
+system calls were 21%, TLS 4%, JSON 9%, parsing the order 6%, formatting it 4% and the account feed 4%. Outside system calls no
+method had over 2.1%.
+
+The one removable part was the account feed of keys without a user data stream. Side by side, two windows of 10 s took 0.74 and 0.68 CPUs
+with it and 0.68 and 0.66 without. That 3 to 8% was not taken: the feed also describes a cancelled order that has no client order id.

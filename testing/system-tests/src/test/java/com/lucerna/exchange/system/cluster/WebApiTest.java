@@ -177,6 +177,34 @@ final class WebApiTest {
     }
 
     @Test
+    void describesAnOrderThatWasFilledBeforeTheGatewayHadASession() throws Exception {
+        ApiKey key = createKey();
+        long orderId;
+        try (ExchangeClient seller = exchange.connectClient(key.keyId());
+                ExchangeClient buyer = exchange.connectNewTrader()) {
+            orderId = seller.placeOrder(
+                            new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.SELL, TestExchange.PRICE_TICKS, 5))
+                    .orderId();
+            buyer.placeOrder(
+                    new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS, 2));
+        }
+        WebClient.Stream stream = first.openStream();
+        do {
+            stream.sendCall(1, "userDataStream.start", Map.of("apiKey", key.computeWebKey()));
+        } while (stream.takeReply().get("status").asInt() == 503);
+
+        stream.sendCall(
+                2,
+                "order.cancel",
+                WebClient.signParameters(key, Map.of("symbol", "TEST-USD", "orderId", Long.toString(orderId))));
+
+        JsonNode order = stream.takeReply().get("result");
+        assertThat(List.of("origQty", "executedQty", "avgPrice", "cumQuote"))
+                .map(name -> order.get(name).asDouble())
+                .containsExactly(0.005, 0.002, 1_000.0, 2.0);
+    }
+
+    @Test
     void refusesTheObserverKeyAndARevokedKey() throws Exception {
         ApiKey key = createKey();
         exchange.administer(new AdminCommands().revokeKey(key.keyId()));

@@ -1,0 +1,43 @@
+# Retries and order replies
+
+## The problem
+
+On 864b79d a REST market order ran twice: it was logged just before two operators paused for 12 s, and the first batch after
+the pause forgot its client order id, 10 s of log time after the close. The cap of 2^20 closed orders let any account's mass
+cancel do the same. Retries were matched on too few terms, and replies filled what they did not know with 0 or the present time.
+
+## Retention
+
+| Option | Verdict |
+| --- | --- |
+| A longer fixed time | Any outage can be longer. At about 100,000 closes a second, each further 10 s takes 128 MB |
+| The last N orders of each account | 64 for 40,000 accounts take 330 MB, and a program that reuses an id after 10 s would get an old order back |
+| Count only batches with requests | A quiet exchange would never free an id |
+| Count at most 1 s for each gap between batches, and nothing while no session is connected | Chosen. One more field in the exchange record; it covers a lost majority, a restart and the loss of all gateways |
+
+The engine cannot see that one gateway is cut off while others trade. That gateway's session still learns the outcome by its
+resend, so the web API keeps each placement that it answered with -1007 until 10 s after that. What remains: a client whose
+gateway crashed, and who waits over 10 s although another gateway serves.
+
+The cap became admission control. Closing an order moves a record and takes no memory, so only new orders need a limit.
+
+## Orders without a client order id
+
+Their id came from the signature, so ten orders signed in one millisecond were one order with ten successful replies. A
+WebSocket request's `id` now tells them apart. Over REST, equal bytes may be a resend or a second order. A new order would
+make resends unsafe, and the original order would be a false success, so the reply is -4116.
+
+## Where the values come from
+
+A read after each command would give exact replies without a format change, at twice the latency. Instead `Result` gained
+8 bytes (the time) and `OrderEvent` 30 (time, notional, trigger and expiry), which the archive needs too. Their cost to the
+engine was not measured, because the machine was loaded.
+
+- I assumed that the 128-byte order record had 8 free bytes; the copy-on-write stamp has them. The creation time went to 48
+  bits, which freed 16 for the age at the last update. Beyond 65 s the time goes into the order's condition record.
+- The first version answered a resend with time 0, to store nothing. The test that a resend gets the same result failed, rightly.
+  The result slot had exactly 6 spare bytes.
+- A reduce-only order is cut to the position, so its stored quantity cannot identify a retry. Its requested quantity is kept.
+
+Two scenario tests passed the retention with one jump of 10 s, which is now an outage; they take ten steps of 1 s and assert the
+same. The test of the cap runs under rules version 2, beside a new one that nothing is forgotten early under version 3.
