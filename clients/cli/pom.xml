@@ -16,6 +16,7 @@
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-simulator</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-loadgen</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-benchmarks</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
   </dependencies>
   <build>
     <plugins>
@@ -38,6 +39,7 @@
                     <exclude>META-INF/*.DSA</exclude>
                     <exclude>META-INF/MANIFEST.MF</exclude>
                     <exclude>**/module-info.class</exclude>
+                    <exclude>librocksdbjni-linux-*.so</exclude>
                   </excludes>
                 </filter>
               </filters>

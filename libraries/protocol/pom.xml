@@ -5,7 +5,7 @@
   <artifactId>lucerna-protocol</artifactId>
   <description>SBE schemas, framing and result codes</description>
   <properties>
-    <sbe.schemas>trading.xml input.xml session.xml link.xml</sbe.schemas>
+    <sbe.schemas>trading.xml input.xml session.xml link.xml history.xml</sbe.schemas>
     <sbe.main>../../build/java/LayoutGenerator.java</sbe.main>
   </properties>
   <dependencies>

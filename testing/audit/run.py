@@ -9,7 +9,7 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from audit.checks import settlement, trading
+from audit.checks import archive, settlement, trading
 from audit.checks.guards import check_guards
 from audit.client.registry import Registry
 from audit.cluster.deployment import Deployment
@@ -73,6 +73,7 @@ async def _check_final_state(context: Context, first_order_id: int) -> None:
     await settlement.check_checkpoints(context, withdrawals, deposits)
     await settlement.check_forged_checkpoints(context)
     await settlement.check_payments(context, withdrawals, deposited)
+    await archive.check_archive(context)
 
 
 async def _run_phases(context: Context, options: RunOptions) -> None:

@@ -7,5 +7,7 @@
   <dependencies>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-protocol</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-engine</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-archive</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-client</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

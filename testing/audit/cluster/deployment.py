@@ -23,6 +23,7 @@ MAX_GENERATION = 4
 # Below the ephemeral range, so that no other socket takes the port of a stopped server.
 _PORT_BLOCKS = range(17_000, 32_000, 120)
 _PORTS_PER_OPERATOR = 5
+_ARCHIVE_PORT_COUNT = 2
 _MAX_OPERATOR_COUNT = 5
 # Small segments make the log roll over, be pruned and be recycled within a run.
 _SETTINGS = """\
@@ -77,7 +78,7 @@ class Deployment:
         self.clusters: dict[int, list[Server]] = {}
         self.generation = 1
         first_port = self.add_cluster(1)[0].ports[0]
-        port_count = MAX_GENERATION * _MAX_OPERATOR_COUNT * _PORTS_PER_OPERATOR
+        port_count = MAX_GENERATION * _MAX_OPERATOR_COUNT * _PORTS_PER_OPERATOR + _ARCHIVE_PORT_COUNT
         remote_ports = [*self.registry.ports, *range(first_port, first_port + port_count)]
         self.gateways = [
             self._create_server(
@@ -89,6 +90,10 @@ class Deployment:
             )
             for index, gateway in enumerate(config["gateways"])
         ]
+        archive = self.read_toml("archive-0.toml")
+        self.archive = self._create_server(
+            "archive-0", ["archive"], [archive["port"]], archive["status_port"], remote_ports
+        )
 
     def enable_early_checkpoints(self) -> None:
         """Takes effect in the operators that start from now on."""
@@ -105,7 +110,8 @@ class Deployment:
 
     @property
     def servers(self) -> list[Server]:
-        return [self.registry, *self.gateways, *(server for cluster in self.clusters.values() for server in cluster)]
+        operators = [server for cluster in self.clusters.values() for server in cluster]
+        return [self.registry, *self.gateways, self.archive, *operators]
 
     def _create_files(self, operator_count: int) -> None:
         self.directory.mkdir()

@@ -18,8 +18,10 @@ final class ServerOptions {
     static List<String> listOptions(Node node, boolean isCpuPlacementEnabled) {
         List<String> options = new ArrayList<>(
                 List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=16g"));
-        boolean isOnOrderPath = node.kind() == Node.Kind.OPERATOR || node.kind() == Node.Kind.GATEWAY;
-        if (!isOnOrderPath) {
+
+        if (node.kind() == Node.Kind.ARCHIVE) {
+            options.addAll(List.of("-XX:+UseZGC", "-Xmx2g"));
+        } else if (node.kind() == Node.Kind.REGISTRY) {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx2g"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
@@ -30,7 +32,7 @@ final class ServerOptions {
         if (!isCpuPlacementEnabled) {
             options.add("-D" + CpuPlacement.ENABLED_PROPERTY + "=false");
         }
-        if (isOnOrderPath) {
+        if (node.kind() == Node.Kind.OPERATOR || node.kind() == Node.Kind.GATEWAY) {
             // Compiles cold branches too, so that an epoch end, a failover or a handoff does not deoptimize the order
             // path.
             options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));

@@ -50,6 +50,7 @@ public final class AsyncSession {
     private final Long2ObjectHashMap<CompletableFuture<CommandResult>> pendingCommands = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
+    private SessionListener accountListener = new SessionListener() {};
     private String lastDisconnectReason = "no gateway has answered";
 
     /** Creates the session and connects it. {@code observer} gets its connection and stream events. */
@@ -158,6 +159,20 @@ public final class AsyncSession {
         book.restartSnapshot();
     }
 
+    /** Gives the events and gaps of the {@code ACCOUNT} feed to {@code listener} too. */
+    public void setAccountListener(SessionListener listener) {
+        accountListener = listener;
+    }
+
+    /** Runs {@code action} after {@code delayMs}, which must be positive, unless the session is closed by then. */
+    public void scheduleTask(long delayMs, Runnable action) {
+        group.scheduleTask(delayMs, () -> {
+            if (!session.isClosed()) {
+                action.run();
+            }
+        });
+    }
+
     public void close() {
         session.close();
         failPending("the session was closed");
@@ -256,6 +271,9 @@ public final class AsyncSession {
             if (book != null) {
                 book.handleEvent(buffer, offset, length);
             }
+            if (feed == FeedKind.ACCOUNT) {
+                accountListener.onEvent(feed, templateId, buffer, offset, length);
+            }
             observer.onEvent(feed, templateId, buffer, offset, length);
         }
 
@@ -264,6 +282,9 @@ public final class AsyncSession {
             BookSynchronizer book = feed == FeedKind.MARKET ? books.get(marketId) : null;
             if (book != null) {
                 book.restartSnapshot();
+            }
+            if (feed == FeedKind.ACCOUNT) {
+                accountListener.onStreamGap(feed, marketId, isMarked);
             }
             observer.onStreamGap(feed, marketId, isMarked);
         }

@@ -40,6 +40,7 @@ final class CallDeadline {
     boolean awaitRetry(ExchangeException.Refused refusal) {
         long delayNs = TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_RETRY_DELAY_MS, refusal.getRetryAfterMs()));
         if (refusal.getRefusal() == Refusal.DISK_FULL
+                || refusal.getRefusal() == Refusal.NO_ARCHIVE
                 || deadlineNs - System.nanoTime() <= delayNs
                 || Thread.currentThread().isInterrupted()) {
             return false;

@@ -8,6 +8,10 @@ public enum Refusal {
     OVERLOADED,
     RATE_LIMITED,
     DISK_FULL,
+    /** A history read, in an exchange that has no archive. */
+    NO_ARCHIVE,
+    /** A history read, while every archive is down or behind. */
+    ARCHIVE_UNAVAILABLE,
     /** The SDK had no connection, and never sent the request. */
     NOT_CONNECTED,
     /** The request was resent after the session had moved past its sequence number. */

@@ -34,6 +34,7 @@ public final class Gateway {
     private final Metrics metrics;
     private final Map<Integer, AccountBudget> budgetsByAccountId = new ConcurrentHashMap<>();
     private List<FeedSource> relays = List.of();
+    private List<InetSocketAddress> archives = List.of();
     private ExchangeHistory history = ExchangeHistory.ORIGINAL;
     private ShardRoles roles = new ShardRoles(1);
 
@@ -81,6 +82,15 @@ public final class Gateway {
 
     ExchangeHistory getHistory() {
         return history;
+    }
+
+    /** Names the archives that answer history reads, before any shard is created. */
+    public void setArchives(List<InetSocketAddress> archives) {
+        this.archives = List.copyOf(archives);
+    }
+
+    List<InetSocketAddress> getArchives() {
+        return archives;
     }
 
     List<FeedSource> getRelays() {

@@ -85,7 +85,7 @@ public final class GatewayShard implements Agent {
         balancer = new SessionBalancer(output, nextTickNs);
         var intake = new RequestIntake(parts, balancer);
         outcomes = new OutcomeTracker(parts, settings);
-        reads = new ReadService(parts, feeds.getOperatorFeeds());
+        reads = new ReadService(parts, feeds.getOperatorFeeds(), gateway.getArchives(), network);
         var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clock);
         ShardRoles roles = gateway.getRoles();
         var clientListener = new ClientListener(

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.Feeds;
+import com.lucerna.exchange.gateway.history.ArchiveLinks;
+import com.lucerna.exchange.gateway.history.HistoryQueries;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.MessageVersions;
@@ -13,6 +15,8 @@ import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
@@ -23,14 +27,18 @@ import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ScopesDecoder;
+import com.lucerna.exchange.transport.Network;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable reads. The leader answers small ones. For large ones it only supplies its position, and a
- * follower that has reached that position does the work.
+ * follower that has reached that position does the work, or for history an archive.
  */
 final class ReadService {
     /** A cheap query, sent for the position in its reply. */
@@ -49,6 +57,7 @@ final class ReadService {
         final long queryId;
         final byte[] query;
         final boolean isForFollower;
+        final @Nullable HistoryQueryDecoder historyQuery;
         final long receiveTimeNs;
         final long releasedPosition;
         long minPosition = AWAITING_LEADER;
@@ -68,12 +77,14 @@ final class ReadService {
             this.query = query;
             this.receiveTimeNs = receiveTimeNs;
             this.releasedPosition = releasedPosition;
-            isForFollower = isLarge(new UnsafeBuffer(query));
+            historyQuery = HistoryQueries.decodeQuery(new UnsafeBuffer(query), 0, query.length);
+            isForFollower = historyQuery != null || isLarge(new UnsafeBuffer(query));
         }
     }
 
     private final ShardParts parts;
     private final Feeds feeds;
+    private final ArchiveLinks archives;
     private final LinkedHashMap<Long, PendingRead> readsByQueryId = new LinkedHashMap<>();
     private final ArrayDeque<PendingRead> retryQueue = new ArrayDeque<>();
     private final ReadScheduler<PendingRead> scheduler = new ReadScheduler<>(this::startRead);
@@ -81,9 +92,10 @@ final class ReadService {
     private final ReadRefusedEncoder refusedEncoder = new ReadRefusedEncoder();
     private long queryCount;
 
-    ReadService(ShardParts parts, Feeds feeds) {
+    ReadService(ShardParts parts, Feeds feeds, List<InetSocketAddress> archiveAddresses, Network network) {
         this.parts = parts;
         this.feeds = feeds;
+        archives = new ArchiveLinks(archiveAddresses, network, parts.clock(), this::onFollowerReply);
     }
 
     private static byte[] encodePositionQuery() {
@@ -96,18 +108,23 @@ final class ReadService {
         DirectBuffer buffer = read.buffer();
         int offset = read.limit() + ReadDecoder.queryHeaderLength();
         int length = read.queryLength();
-        if (length > MAX_QUERY_BYTES
-                || !MessageValidator.isValidRequest(
-                        MessageRole.QUERY, MessageVersions.LATEST, buffer, offset, length)) {
+        HistoryQueryDecoder history = HistoryQueries.decodeQuery(buffer, offset, length);
+        int tokenCount = history == null ? 1 : HistoryQueries.countTokens(history);
+        if (history == null
+                && (length > MAX_QUERY_BYTES
+                        || !MessageValidator.isValidRequest(
+                                MessageRole.QUERY, MessageVersions.LATEST, buffer, offset, length))) {
             sendError(client, read.readId(), ResultCode.MALFORMED);
-        } else if (isPrivate(Messages.getTemplateId(buffer, offset)) && !ScopesDecoder.read(client.scopes)) {
+        } else if (history != null
+                ? !HistoryQueries.isPermitted(history, client.accountId, client.scopes)
+                : isPrivate(Messages.getTemplateId(buffer, offset)) && !ScopesDecoder.read(client.scopes)) {
             sendError(client, read.readId(), ResultCode.NOT_PERMITTED);
         } else if (parts.admission().isMajorityLost()) {
             sendRefusal(client, read.readId(), parts.admission().getNoLeaderReason());
         } else if (client.pendingReadCount >= MAX_READS_PER_CONNECTION
                 || readsByQueryId.size() >= MAX_READS_PER_SHARD) {
             sendRefusal(client, read.readId(), RefusalReason.OVERLOADED);
-        } else if (client.getBudget().reads().tryAcquire(1, parts.getTimeNs()) > 0) {
+        } else if (client.getBudget().reads().tryAcquire(tokenCount, parts.getTimeNs()) > 0) {
             sendRefusal(client, read.readId(), RefusalReason.RATE_LIMITED);
         } else {
             byte[] query = new byte[length];
@@ -121,7 +138,12 @@ final class ReadService {
                     parts.cluster().getReleasedPosition());
             readsByQueryId.put(pending.queryId, pending);
             client.pendingReadCount++;
-            scheduler.addRead(client.getBudget(), pending, parts.getTimeNs());
+            if (history == null) {
+                scheduler.addRead(client.getBudget(), pending, parts.getTimeNs());
+            } else {
+                // A slow archive must not hold the scheduler's slots, which are for the operators' work.
+                startRead(pending);
+            }
         }
     }
 
@@ -177,7 +199,9 @@ final class ReadService {
     /** Schedules a repeat of the reads that await the leader, or of those that await a follower. */
     void resendQueries(boolean isToLeader) {
         for (PendingRead pending : readsByQueryId.values()) {
-            if (pending.isStarted && (pending.minPosition == AWAITING_LEADER) == isToLeader) {
+            if (pending.isStarted
+                    && (pending.minPosition == AWAITING_LEADER) == isToLeader
+                    && (isToLeader || pending.historyQuery == null)) {
                 scheduleRetry(pending);
             }
         }
@@ -193,7 +217,14 @@ final class ReadService {
             return;
         }
         parts.cluster().checkReadPosition(position, pending.releasedPosition);
-        if (pending.isForFollower) {
+        if (pending.historyQuery != null) {
+            pending.minPosition = position;
+            long timeMs = Messages.wrapDecoder(new ExchangeReplyDecoder(), buffer, offset)
+                    .timeMs();
+            int accountId = HistoryQueries.resolveAccountId(pending.historyQuery, pending.client.accountId);
+            archives.sendQuery(
+                    new ArchiveLinks.Query(queryId, accountId, position, timeMs, new UnsafeBuffer(pending.query)));
+        } else if (pending.isForFollower) {
             pending.minPosition = position;
             sendQuery(pending);
         } else {
@@ -222,12 +253,13 @@ final class ReadService {
     private void removeRead(PendingRead pending, int replyBytes) {
         readsByQueryId.remove(pending.queryId);
         pending.client.pendingReadCount--;
-        if (pending.isStarted) {
+        if (pending.isStarted && pending.historyQuery == null) {
             scheduler.finishRead(pending.client.getBudget(), replyBytes, parts.getTimeNs());
         }
     }
 
     void pollTimers(long nowNs) {
+        archives.pollTimers(nowNs);
         while (!readsByQueryId.isEmpty()) {
             PendingRead oldest = readsByQueryId.firstEntry().getValue();
             boolean isHoldExpired = parts.admission().isHoldExpired(oldest.receiveTimeNs, nowNs);

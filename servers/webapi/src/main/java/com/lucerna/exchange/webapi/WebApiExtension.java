@@ -19,8 +19,6 @@ import com.lucerna.exchange.transport.cpu.CpuRequest;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.UserStream;
 import com.lucerna.exchange.webapi.account.WebAccount;
-import com.lucerna.exchange.webapi.history.FillHistory;
-import com.lucerna.exchange.webapi.history.FillHistoryFile;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
@@ -34,7 +32,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -64,11 +61,6 @@ public final class WebApiExtension implements GatewayExtension {
         if (!settings.enabled()) {
             return;
         }
-        Path fillsFile = deployment
-                .getDataDirectory(Deployment.getGatewayName(gatewayIndex))
-                .resolve("fill-history");
-        FillHistory fills = FillHistoryFile.load(fillsFile, settings.fillHistorySize());
-        stopActions.push(() -> FillHistoryFile.save(fills, fillsFile));
         var gateway = deployment.exchange().getGateway(gatewayIndex);
         List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, Deployment.getGatewayName(gatewayIndex));
         Function<ApiKey, SessionOptions> optionsFactory =
@@ -82,7 +74,7 @@ public final class WebApiExtension implements GatewayExtension {
         var publicData = new SessionExecutor<>(
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,
-                group -> new PublicData(group, observerOptions, fills, settings.maxStreams()));
+                group -> new PublicData(group, observerOptions, settings.maxStreams()));
         var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, group -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(

@@ -2,9 +2,14 @@ package com.lucerna.exchange.archive.command;
 
 import com.lucerna.exchange.archive.ArchiveDirectory;
 import com.lucerna.exchange.archive.ArchiveSettings;
+import com.lucerna.exchange.archive.history.GatewayFillImport;
+import com.lucerna.exchange.archive.history.HistoryIndexer;
+import com.lucerna.exchange.archive.history.HistoryServer;
+import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogRange;
 import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.archive.replay.StartState;
 import com.lucerna.exchange.archive.snapshot.SnapshotCatalog;
 import com.lucerna.exchange.archive.snapshot.SnapshotCopier;
 import com.lucerna.exchange.archive.source.ClusterFinder;
@@ -17,6 +22,8 @@ import com.lucerna.exchange.storage.DirectVolume;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.CertificateCheck;
+import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,12 +32,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** Runs an archive's agents on threads, sockets and disks. It has no orderly stop: every start is a recovery. */
 final class ArchiveServer {
     private static final long REGISTRY_INTERVAL_MS = 250;
+    private static final int READER_THREAD_COUNT = 4;
     private static final long MAX_LAG_MS = 15_000;
     private static final long LOOP_BLOCK_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -42,6 +51,11 @@ final class ArchiveServer {
     private final ClusterFinder clusters;
     private final AgentLoop logLoop = new AgentLoop("log-copier").setMaxBlockNs(LOOP_BLOCK_NS);
     private final AgentLoop snapshotLoop = new AgentLoop("snapshot-copier").setMaxBlockNs(LOOP_BLOCK_NS);
+    private final AgentLoop indexLoop = new AgentLoop("history-indexer").setMaxBlockNs(LOOP_BLOCK_NS);
+    private final AgentLoop serverLoop = new AgentLoop("history-server").setMaxBlockNs(LOOP_BLOCK_NS);
+    private final HistoryIndexer indexer;
+    private final GatewayFillImport fillImport;
+    private final HistoryServer historyServer;
     private final LogCopier logCopier;
     private final SnapshotCopier snapshotCopier;
 
@@ -53,23 +67,47 @@ final class ArchiveServer {
         config = deployment.loadArchive(archiveId);
         String name = Deployment.getArchiveName(archiveId);
         ArchiveSettings settings = deployment.loadSettings("archive", ArchiveSettings.class, ArchiveSettings.DEFAULTS);
+        CertificateCheck.checkCertificate(deployment, name, new PeerIdentity(PeerIdentity.Role.ARCHIVE, 0, archiveId));
         TlsCredentials credentials = TlsCredentials.load(deployment, name);
         ArchiveDirectory directory = ArchiveDirectory.locateArchive(deployment, archiveId);
         releaseLock = new DirectVolume(directory.root()).acquireLock();
         directory.initializeDirectory(deployment.exchange().exchangeId());
         log = new ArchivedLog(directory.getLogDirectory());
-        writer = new LogWriter(log, LogWriter.DEFAULT_SEGMENT_BYTES, createExecutor("log-sync"));
+        writer = new LogWriter(log, LogWriter.DEFAULT_SEGMENT_BYTES, createExecutor("log-sync", 1));
         catalog = new SnapshotCatalog(directory.getSnapshotDirectory());
         clusters = new ClusterFinder(deployment, HttpRegistry.createClient(deployment));
         NanoClock clock = SystemNanoClock.INSTANCE;
-        logCopier = new LogCopier(log, writer, clusters, logLoop.createNetwork(credentials), clock, settings, () -> {});
+        logCopier = new LogCopier(
+                log, writer, clusters, logLoop.createNetwork(credentials), clock, settings, indexLoop::wake);
         snapshotCopier =
                 new SnapshotCopier(catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings);
+        var store = new IndexStore(directory.getIndexDirectory(), settings.retentionDays());
+        LongSupplier expiryTimeSupplier = () -> settings.computeExpiryTimeMs(System.currentTimeMillis());
+        indexer = new HistoryIndexer(
+                log,
+                () -> StartState.listStates(deployment, log, catalog),
+                store,
+                expiryTimeSupplier,
+                createExecutor("history-writer", 1),
+                clock);
+        historyServer = new HistoryServer(
+                store,
+                indexer,
+                expiryTimeSupplier,
+                serverLoop.createNetwork(credentials),
+                createExecutor("history-reader", READER_THREAD_COUNT),
+                clock,
+                () -> {
+                    indexLoop.wake();
+                    serverLoop.wake();
+                });
+        historyServer.startListening(config.resolveAddress());
+        fillImport = new GatewayFillImport(directory.root().resolve("fill-history"), store);
     }
 
-    private static java.util.concurrent.ScheduledExecutorService createExecutor(String threadName) {
-        return Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name(threadName).daemon().factory());
+    private static java.util.concurrent.ScheduledExecutorService createExecutor(String threadName, int threadCount) {
+        return Executors.newScheduledThreadPool(
+                threadCount, Thread.ofPlatform().name(threadName).daemon().factory());
     }
 
     /** Starts the agents and the status port, and returns the latter. */
@@ -79,10 +117,14 @@ final class ArchiveServer {
                 createMetrics(),
                 () -> getLagMs() < MAX_LAG_MS,
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus()));
-        var _ = createExecutor("registry")
+        var _ = createExecutor("registry", 1)
                 .scheduleWithFixedDelay(clusters::refreshClusters, 0, REGISTRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = createExecutor("fill-import", 1)
+                .scheduleWithFixedDelay(fillImport::importIfDue, 0, 1, TimeUnit.SECONDS);
         logLoop.start(logCopier);
         snapshotLoop.start(snapshotCopier);
+        indexLoop.start(indexer);
+        serverLoop.start(historyServer);
         return telemetry;
     }
 
@@ -90,6 +132,7 @@ final class ArchiveServer {
         var metrics = new Metrics();
         metrics.registerGauge("archive_position", "Last durable input position", writer::getDurablePosition);
         metrics.registerGauge("archive_lag_ms", "Age of the last archived entry", this::getLagMs);
+        metrics.registerGauge("archive_index_lag_ms", "Log time that is archived but not indexed", this::getIndexLagMs);
         metrics.registerGauge("archive_log_bytes", "Size of the compressed log", log::getSizeBytes);
         metrics.registerGauge(
                 "archive_holes",
@@ -104,6 +147,10 @@ final class ArchiveServer {
         return Math.max(0, System.currentTimeMillis() - log.getLastTimeMs());
     }
 
+    private long getIndexLagMs() {
+        return Math.max(0, log.getLastTimeMs() - indexer.getIndexedState().timeMs());
+    }
+
     private ArchiveStatus getStatus() {
         return new ArchiveStatus(
                 ArchiveStatus.FORMAT_VERSION,
@@ -115,6 +162,8 @@ final class ArchiveServer {
                         .orElse(0),
                 writer.getDurablePosition(),
                 getLagMs(),
+                indexer.getIndexedState().position(),
+                getIndexLagMs(),
                 log.getSizeBytes(),
                 catalog.listSnapshots().stream()
                         .map(snapshot -> snapshot.getCheckpoint().epoch())
@@ -126,6 +175,11 @@ final class ArchiveServer {
     private List<String> listAlarms() {
         List<String> alarms = new ArrayList<>(catalog.listDefects());
         snapshotCopier.findAlarm().ifPresent(alarms::add);
+        indexer.findAlarm().ifPresent(alarms::add);
+        fillImport.findAlarm().ifPresent(alarms::add);
+        if (getIndexLagMs() >= MAX_LAG_MS) {
+            alarms.add("History reads are refused until the index reaches position=" + log.getLastPosition());
+        }
         if (getLagMs() >= MAX_LAG_MS) {
             alarms.add("The archive has no entry after position=" + log.getLastPosition() + " time="
                     + Instant.ofEpochMilli(log.getLastTimeMs()));

@@ -2,12 +2,14 @@ package com.lucerna.exchange.archive.snapshot;
 
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -39,10 +41,15 @@ public final class SnapshotCatalog {
         return List.copyOf(defects);
     }
 
-    /** Stops listing a snapshot that failed to load. Its file stays. */
-    public void markDamaged(ArchivedSnapshot snapshot, DamagedArchiveException defect) {
-        snapshots.remove(snapshot.getPosition());
-        defects.add(String.valueOf(defect.getMessage()));
+    /** Loads a snapshot. If it is damaged, the catalog stops listing it, and its file stays. */
+    public Optional<RestoredEpoch> loadState(ArchivedSnapshot snapshot) {
+        try {
+            return Optional.of(snapshot.loadState());
+        } catch (DamagedArchiveException e) {
+            snapshots.remove(snapshot.getPosition());
+            defects.add(String.valueOf(e.getMessage()));
+            return Optional.empty();
+        }
     }
 
     Path getDirectory() {

@@ -91,6 +91,9 @@ final class GatewayServer implements AutoCloseable {
         var gateway = new Gateway(
                 gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
         gateway.setHistory(ExchangeHistory.loadHistory(deployment));
+        gateway.setArchives(deployment.listArchiveIds().stream()
+                .map(id -> deployment.loadArchive(id).resolveAddress())
+                .toList());
         gateway.setRelays(RelayTree.listSources(deployment.exchange(), gatewayIndex));
 
         startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));

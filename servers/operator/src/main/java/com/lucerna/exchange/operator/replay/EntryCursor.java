@@ -6,7 +6,7 @@ import com.lucerna.exchange.storage.OfflineLogReader;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the application entries of an offline log. Cursors that share a reader must not be interleaved. */
-final class EntryCursor {
+final class EntryCursor implements ReplaySource.Entries {
     private final OfflineLogReader log;
     private final LogEntry entry = new LogEntry();
     private long index;
@@ -16,19 +16,14 @@ final class EntryCursor {
         index = afterIndex;
     }
 
-    /** Returns the next entry, which is valid until the next call, or null at the end of the log. */
-    @Nullable
-    LogEntry readNextEntry() {
+    @Override
+    public @Nullable LogEntry readNextEntry() {
         while (index < log.getLastIndex()) {
             if (log.tryRead(++index) && log.getType() == EntryType.APPLICATION) {
                 return entry.wrap(log.getBuffer(), log.getOffset(), log.getLength());
             }
         }
         return null;
-    }
-
-    void skipToEnd() {
-        index = log.getLastIndex();
     }
 
     long getIndex() {

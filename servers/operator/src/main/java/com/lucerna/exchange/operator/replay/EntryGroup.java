@@ -32,12 +32,12 @@ final class EntryGroup {
     }
 
     /** Replaces the content with the cursor's next entries up to {@code lastPosition}. An epoch end ends the group. */
-    EntryGroup readEntries(EntryCursor cursor, long lastPosition) {
+    EntryGroup readEntries(ReplaySource.Entries cursor, long lastPosition) {
         steps.clear();
         LogEntry entry;
         for (int length = 0; length < FULL_INPUT_BYTES && (entry = cursor.readNextEntry()) != null; ) {
             if (entry.getPosition() > lastPosition) {
-                cursor.skipToEnd();
+
                 break;
             }
             inputs.putBytes(length, entry.getBuffer(), entry.getOffset(), entry.getLength());

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.storage.DirectVolume;
@@ -10,11 +11,17 @@ import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 
 /** Writes a history as the data of an operator with an intact disk, verifying every chunk and entry on the way. */
 final class HistoryCopier {
     private static final int MAX_IDLE_CYCLES = 1000;
+
+    interface EntryAppender {
+        void appendEntry(long term, EntryType type, DirectBuffer buffer, int offset, int length);
+    }
 
     private HistoryCopier() {}
 
@@ -23,6 +30,22 @@ final class HistoryCopier {
         history.findStartSnapshot().ifPresent(snapshot -> snapshot.copySnapshot(target.snapshotDirectory()));
         history.getCertificates().forEach(target.openSnapshotFiles()::writeCertificate);
         OfflineLogReader source = history.getLog();
+        LogAddress start = history.getStartAddress();
+        writeLog(target, ownerId, settings, start, appender -> {
+            for (long index = start.index() + 1; index <= source.getLastIndex() && source.tryRead(index); index++) {
+                appender.appendEntry(
+                        source.getTerm(), source.getType(), source.getBuffer(), source.getOffset(), source.getLength());
+            }
+        });
+    }
+
+    /** Creates an intact log that starts after {@code start}. */
+    static void writeLog(
+            DataLocation target,
+            String ownerId,
+            LogSettings settings,
+            LogAddress start,
+            Consumer<EntryAppender> entryWriter) {
         try (SegmentedLog log = SegmentedLog.open(
                 new DirectVolume(target.logDirectory(), ownerId),
                 settings,
@@ -31,18 +54,9 @@ final class HistoryCopier {
                 () -> {},
                 () -> {})) {
             List<Agent> agents = List.of(log.getBackgroundAgent(), log.getWriterAgent());
-            LogAddress start = history.getStartAddress();
             log.reset(start.index(), start.term());
-            for (long index = start.index() + 1; index <= source.getLastIndex() && source.tryRead(index); index++) {
-                runUntil(
-                        agents,
-                        () -> log.tryAppend(
-                                source.getTerm(),
-                                source.getType(),
-                                source.getBuffer(),
-                                source.getOffset(),
-                                source.getLength()));
-            }
+            entryWriter.accept((term, type, buffer, offset, length) ->
+                    runUntil(agents, () -> log.tryAppend(term, type, buffer, offset, length)));
             log.saveTermAndVote(log.getTerm(log.getLastIndex()), RaftNode.NO_NODE);
             runUntil(agents, () -> log.getDurableIndex() == log.getLastIndex() && log.isTermAndVoteDurable());
             log.markIntact();

@@ -56,11 +56,7 @@ abstract class OfflineCommand implements Subcommand, Callable<Integer> {
                 .removePreallocation();
     }
 
-    static void reportDamage(RecordedHistory history, PrintWriter out) {
-        String damage = history.getLog().getDamage();
-        if (damage != null) {
-            out.println("warning: the log is readable only up to index="
-                    + history.getLog().getLastIndex() + ": " + damage);
-        }
+    static void reportDamage(ReplaySource source, PrintWriter out) {
+        source.findDamage().ifPresent(damage -> out.println("warning: " + damage));
     }
 }

@@ -5,15 +5,9 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.engine.Engines;
-import com.lucerna.exchange.engine.Genesis;
-import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
-import com.lucerna.exchange.operator.settings.OperatorSettings;
-import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.storage.DirectVolume;
@@ -26,7 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A starting state and the log that continues it. */
-final class RecordedHistory implements AutoCloseable {
+final class RecordedHistory implements ReplaySource {
     private final Deployment deployment;
     private final DataLocation location;
     private final ClusterConfig cluster;
@@ -58,7 +52,8 @@ final class RecordedHistory implements AutoCloseable {
         }
     }
 
-    String getExchangeId() {
+    @Override
+    public String getExchangeId() {
         return deployment.exchange().exchangeId();
     }
 
@@ -75,7 +70,24 @@ final class RecordedHistory implements AutoCloseable {
         return certificates.values();
     }
 
-    Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
+    @Override
+    public Optional<Checkpoint> findStartCheckpoint() {
+        return findStartSnapshot().map(snapshot -> snapshot.manifest().getCheckpoint());
+    }
+
+    @Override
+    public Entries openEntries() {
+        return new EntryCursor(log, getStartAddress().index());
+    }
+
+    @Override
+    public Optional<String> findDamage() {
+        return Optional.ofNullable(log.getDamage())
+                .map(damage -> "the log is readable only up to index=" + log.getLastIndex() + ": " + damage);
+    }
+
+    @Override
+    public Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
         return Optional.ofNullable(certificates.get(epoch)).map(CheckpointCertificate::checkpoint);
     }
 
@@ -84,16 +96,9 @@ final class RecordedHistory implements AutoCloseable {
         return startSnapshot == null ? new LogAddress(cluster.generation(), 0, 0) : getOwnAddress(startSnapshot);
     }
 
-    RestoredEpoch loadStartState() {
-        if (startSnapshot != null) {
-            return startSnapshot.loadState();
-        }
-        Genesis genesis =
-                new OperatorSpec(deployment.exchange(), cluster, null, 0, OperatorSettings.DEFAULT).createGenesis();
-        return new RestoredEpoch(
-                getStartAddress(),
-                ClusterChunk.createGenesis(cluster.generation(), cluster.rulesVersion()),
-                Engines.createEngine(genesis, OperatorNode.SIGNATURE_VERIFIER, cluster.rulesVersion()));
+    @Override
+    public RestoredEpoch loadStartState() {
+        return startSnapshot == null ? ReplaySource.createGenesis(deployment, cluster) : startSnapshot.loadState();
     }
 
     @Override

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Re-executes a log from a snapshot with this build, and checks each epoch's output hash and state digest against the registry.")
 public final class ReplayCommand extends OfflineCommand {
-    @Parameters(paramLabel = "SOURCE", description = DataLocation.DESCRIPTION)
+    @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
     private String source = "";
 
     @Option(
@@ -44,7 +44,9 @@ public final class ReplayCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        try (var history = new RecordedHistory(deployment, DataLocation.resolveSource(deployment, source), startEpoch);
+        try (ReplaySource history = ReplaySource.openProvidedSource(deployment, source, startEpoch)
+                        .orElseGet(() -> new RecordedHistory(
+                                deployment, DataLocation.resolveSource(deployment, source), startEpoch));
                 HttpRegistry registry = isOffline ? null : HttpRegistry.createClient(deployment);
                 TraceFile.Writer trace = traceFile == null ? null : new TraceFile.Writer(traceFile)) {
             reportDamage(history, out);

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.replay;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.snapshot.format.MemoryMaintainer;
 import com.lucerna.exchange.operator.snapshot.format.StateEncoder;
@@ -30,7 +31,7 @@ final class Replayer {
     private static final int GROUP_COUNT = 64;
     private static final int MAX_UNHASHED_GROUP_COUNT = 16;
 
-    private final RecordedHistory history;
+    private final ReplaySource history;
     private final LongFunction<Optional<Checkpoint>> expectedCheckpoints;
     private final PrintWriter out;
     private volatile @Nullable String mismatch;
@@ -60,7 +61,7 @@ final class Replayer {
         void observeEntry(LogEntry entry, byte[] outputs, int offset, int length);
     }
 
-    Replayer(RecordedHistory history, LongFunction<Optional<Checkpoint>> expectedCheckpoints, PrintWriter out) {
+    Replayer(ReplaySource history, LongFunction<Optional<Checkpoint>> expectedCheckpoints, PrintWriter out) {
         this.history = history;
         this.expectedCheckpoints = expectedCheckpoints;
         this.out = out;
@@ -73,13 +74,12 @@ final class Replayer {
                 var _ = new MemoryMaintainer(start.engine()::maintainMemory, 1);
                 ExecutorService reader = Executors.newSingleThreadExecutor();
                 ExecutorService hasher = Executors.newSingleThreadExecutor()) {
-            mismatch = history.findStartSnapshot()
-                    .map(snapshot -> compareCheckpoint(snapshot.manifest().getCheckpoint(), "loaded"))
+            mismatch = history.findStartCheckpoint()
+                    .map(checkpoint -> compareCheckpoint(checkpoint, "loaded"))
                     .orElse(null);
             verifiedCount = 0;
             var chain = new OutputChain(start.cluster().getOutputHash());
-            var cursor =
-                    new EntryCursor(history.getLog(), history.getStartAddress().index());
+            ReplaySource.Entries cursor = history.openEntries();
             long startNs = System.nanoTime();
             executeGroups(
                     machine,
@@ -167,7 +167,9 @@ final class Replayer {
     private StateEncoder.EncodedState encodeState(StateMachine machine, OutputChain chain) {
         try (FrozenState frozen = machine.getEngine().freeze()) {
             var encoder = new StateEncoder(new FrozenEpoch(
-                    history.getStartAddress(), new ClusterChunk(machine.getState(), chain.copyHash()), frozen));
+                    new LogAddress(machine.getState().getGeneration(), 0, 0),
+                    new ClusterChunk(machine.getState(), chain.copyHash()),
+                    frozen));
             var buffer = new ExpandableArrayBuffer();
             while (encoder.encodeNextChunk(buffer) != null) {
                 // The encoder keeps each chunk's hash, and the bytes are not needed.

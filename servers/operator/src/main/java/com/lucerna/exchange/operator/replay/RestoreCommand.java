@@ -19,7 +19,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand extends OfflineCommand {
     private static final int PROBE_TIMEOUT_MS = 1000;
 
-    @Parameters(paramLabel = "SOURCE", description = DataLocation.DESCRIPTION)
+    @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
     private String source = "";
 
     @Option(
@@ -55,7 +57,29 @@ public final class RestoreCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        DataLocation location = DataLocation.resolveSource(deployment, source);
+        Optional<ReplaySource> archive =
+                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
+        if (archive.isEmpty()) {
+            return restoreFiles(deployment, DataLocation.resolveSource(deployment, source), out);
+        }
+        Path directory;
+        try {
+            directory = Files.createTempDirectory(deployment.directory(), "restore-");
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write to directory=" + deployment.directory(), e);
+        }
+        try (ReplaySource entries = archive.get();
+                HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            reportDamage(entries, out);
+            DataLocation backup = BackupBuilder.buildBackup(
+                    entries, registry.findLatestCheckpoint().orElse(null), directory, loadLogSettings(deployment));
+            return restoreFiles(deployment, backup, out);
+        } finally {
+            IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
+        }
+    }
+
+    private int restoreFiles(Deployment deployment, DataLocation location, PrintWriter out) {
         ClusterConfig cluster = deployment.loadCluster(location.generation());
         List<Integer> targetIds = operatorIds.isEmpty()
                 ? IntStream.range(0, cluster.operators().size()).boxed().toList()
@@ -100,12 +124,16 @@ public final class RestoreCommand extends OfflineCommand {
             }
             long latestEpoch = registry.getStatus().latestEpoch();
             if (report.state().getEpoch() <= latestEpoch) {
-                throw new UserInputException(location.name() + " ends in epoch="
-                        + report.state().getEpoch() + ", before the registered checkpoint of epoch=" + latestEpoch
-                        + "; withdrawals may have been paid against that checkpoint, so a later source is needed");
+                throw createOutdatedSourceError(location.name(), report.state(), latestEpoch);
             }
             return report.state();
         }
+    }
+
+    static UserInputException createOutdatedSourceError(String sourceName, ClusterState lastState, long latestEpoch) {
+        return new UserInputException(sourceName + " ends in epoch=" + lastState.getEpoch()
+                + ", before the registered checkpoint of epoch=" + latestEpoch
+                + "; withdrawals may have been paid against that checkpoint, so a later source is needed");
     }
 
     private static void installHistory(

@@ -22,6 +22,7 @@ public final class ApiException extends RuntimeException {
     public static final int UNREAD_PARAMETER = -1104;
     public static final int BAD_SYMBOL = -1121;
     public static final int BAD_LISTEN_KEY = -1125;
+    public static final int BAD_PERIOD = -1127;
     public static final int BAD_PARAMETER = -1130;
     public static final int UNKNOWN_ORDER = -2011;
     public static final int NO_SUCH_ORDER = -2013;

@@ -1,4 +1,4 @@
-/** Past fills. */
+/** The calls that read the archives' history. */
 @NullMarked
 package com.lucerna.exchange.webapi.history;
 

@@ -1,11 +1,13 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.webapi.call.Json;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.ArrayDeque;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,15 +17,20 @@ final class TradeStatistics {
     private static final long WINDOW_MS = TimeUnit.DAYS.toMillis(1);
     private static final int PERCENT_SCALE = 3;
 
-    private static final class Bucket {
-        long startMs;
-        long openTicks;
+    static final class Bucket {
+        final long openTicks;
+        final boolean isComplete;
         long highTicks;
         long lowTicks = Long.MAX_VALUE;
         long lots;
         long tradeCount;
         /** Approximate, because a day's turnover is not bounded by the engine's limits. */
         double tickLots;
+
+        Bucket(long openTicks, boolean isComplete) {
+            this.openTicks = openTicks;
+            this.isComplete = isComplete;
+        }
 
         void add(long high, long low, long addedLots, double addedTickLots, long addedTradeCount) {
             highTicks = Math.max(highTicks, high);
@@ -34,28 +41,50 @@ final class TradeStatistics {
         }
     }
 
-    private final ArrayDeque<Bucket> buckets = new ArrayDeque<>();
+    private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
+    private long lastTradeId;
     private long lastLots;
 
-    void addTrade(long timeMs, long priceTicks, long lots) {
-        if (buckets.isEmpty() || timeMs >= buckets.getLast().startMs + BUCKET_MS) {
-            removeExpired(timeMs);
-            buckets.add(new Bucket());
-            buckets.getLast().startMs = timeMs;
-            buckets.getLast().openTicks = priceTicks;
+    /** Ignores a trade that it has seen, because each has two fills and a resumed feed repeats some. */
+    void addTrade(long tradeId, long timeMs, long priceTicks, long lots) {
+        if (tradeId <= lastTradeId) {
+            return;
         }
-        buckets.getLast().add(priceTicks, priceTicks, lots, (double) priceTicks * lots, 1);
+        lastTradeId = tradeId;
         lastLots = lots;
+        removeExpired(timeMs);
+        Bucket bucket = buckets.computeIfAbsent(timeMs / BUCKET_MS * BUCKET_MS, _ -> new Bucket(priceTicks, false));
+        if (!bucket.isComplete) {
+            bucket.add(priceTicks, priceTicks, lots, (double) priceTicks * lots, 1);
+        }
+    }
+
+    /** Takes the archive's candle of a minute that has ended, unless the feed has brought more of its trades. */
+    void replaceMinute(Candle candle) {
+        var bucket = new Bucket(candle.openTicks(), true);
+        bucket.add(
+                candle.highTicks(), candle.lowTicks(), candle.lots(), (double) candle.tickLots(), candle.tradeCount());
+        buckets.merge(
+                candle.startTimeMs(),
+                bucket,
+                (previous, _) -> previous.tradeCount > bucket.tradeCount ? previous : bucket);
+    }
+
+    Bucket sumBuckets(long nowMs, long lastTicks) {
+        removeExpired(nowMs);
+        var total =
+                new Bucket(buckets.isEmpty() ? lastTicks : buckets.firstEntry().getValue().openTicks, true);
+        total.add(lastTicks, lastTicks, 0, 0, 0);
+        buckets.values()
+                .forEach(bucket ->
+                        total.add(bucket.highTicks, bucket.lowTicks, bucket.lots, bucket.tickLots, bucket.tradeCount));
+        return total;
     }
 
     ObjectNode formatTicker(Market market, long nowMs) {
-        removeExpired(nowMs);
         long lastTicks = market.state().lastPriceTicks();
-        long openTicks = buckets.isEmpty() ? lastTicks : buckets.getFirst().openTicks;
-        var total = new Bucket();
-        total.add(lastTicks, lastTicks, 0, 0, 0);
-        buckets.forEach(bucket ->
-                total.add(bucket.highTicks, bucket.lowTicks, bucket.lots, bucket.tickLots, bucket.tradeCount));
+        Bucket total = sumBuckets(nowMs, lastTicks);
+        long openTicks = total.openTicks;
         BigDecimal turnover =
                 BigDecimal.valueOf(total.tickLots).multiply(Decimals.toCashAmount(market.computeNotional(1, 1)));
         ObjectNode ticker = Json.createObject()
@@ -67,7 +96,7 @@ final class TradeStatistics {
                 .put("priceChange", market.formatPrice(lastTicks - openTicks))
                 .put("volume", market.formatQuantity(total.lots))
                 .put("quoteVolume", turnover.toPlainString())
-                .put("openTime", buckets.isEmpty() ? nowMs : buckets.getFirst().startMs)
+                .put("openTime", buckets.isEmpty() ? nowMs : buckets.firstKey())
                 .put("closeTime", nowMs)
                 .put("count", total.tradeCount);
         if (openTicks > 0) {
@@ -88,8 +117,8 @@ final class TradeStatistics {
     }
 
     private void removeExpired(long nowMs) {
-        while (!buckets.isEmpty() && buckets.getFirst().startMs < nowMs - WINDOW_MS) {
-            buckets.removeFirst();
+        while (!buckets.isEmpty() && buckets.firstKey() < nowMs - WINDOW_MS) {
+            buckets.pollFirstEntry();
         }
     }
 }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.history.HistoryWindow;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.order.OrderParser.Dialect;
@@ -218,8 +219,11 @@ public final class OrderEndpoints {
             WebAccount account, long orderId, String clientOrderId, Predicate<OrderState> filter) {
         return account.session
                 .readOrder(orderId, clientOrderId)
-                .thenApply(known -> known.or(() -> account.stream.findClosedOrder(orderId, clientOrderId))
-                        .filter(filter)
+                .thenApply(known -> known.or(() -> account.stream.findClosedOrder(orderId, clientOrderId)))
+                .thenCompose(known -> known.isPresent()
+                        ? completedFuture(known)
+                        : HistoryWindow.findClosedOrder(account.session, orderId, clientOrderId))
+                .thenApply(known -> known.filter(filter)
                         .orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist.")));
     }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.access.Caller;
-import com.lucerna.exchange.webapi.account.AccountEndpoints;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.BalanceEndpoints;
 import com.lucerna.exchange.webapi.account.ConfigurationEndpoints;
@@ -13,6 +12,8 @@ import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.history.AccountHistoryEndpoints;
+import com.lucerna.exchange.webapi.history.MarketHistoryEndpoints;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketEndpoints;
 import com.lucerna.exchange.webapi.market.PublicData;
@@ -35,6 +36,8 @@ import tools.jackson.databind.JsonNode;
 public final class WebApi {
     /** The weight of a public call that may describe every market. */
     private static final int ALL_MARKETS_WEIGHT = 10;
+
+    private static final int HISTORY_WEIGHT = 20;
 
     private final Map<String, BiFunction<ApiCall, Caller, CompletableFuture<byte[]>>> routes = new HashMap<>();
     private final SessionExecutor<PublicData> publicData;
@@ -77,8 +80,12 @@ public final class WebApi {
         addBalanceRoutes(new BalanceEndpoints(accounts.getState().getCatalog(), quoteAsset));
         addConfigurationRoutes(new ConfigurationEndpoints(accounts.getState().getCatalog()));
 
-        var balances = new AccountEndpoints(accounts.getState().getCatalog(), publicData, quoteAsset);
-        addSigned("GET /fapi/v1/userTrades", balances::listTrades);
+        new AccountHistoryEndpoints(accounts.getState().getCatalog(), quoteAsset)
+                .getRoutes()
+                .forEach(this::addSigned);
+        new MarketHistoryEndpoints(publicData.getState())
+                .getRoutes()
+                .forEach((route, endpoint) -> addPublic(route, HISTORY_WEIGHT, endpoint));
 
         addUnsigned("POST /fapi/v1/listenKey", WebApi::getListenKey);
         addUnsigned("PUT /fapi/v1/listenKey", WebApi::getListenKey);

@@ -11,7 +11,6 @@ import org.agrona.concurrent.EpochClock;
  * The {@code [web]} table of the settings file.
  *
  * @param quoteAsset the name of the currency of all prices and balances
- * @param fillHistorySize the most recent fills, of all accounts, that the gateway keeps
  * @param maxSessions the most API keys in use at once
  * @param connectionsPerSecond the most TLS handshakes that start in a second
  * @param maxStreams the market streams of all connections together
@@ -20,19 +19,18 @@ public record WebSettings(
         boolean enabled,
         String quoteAsset,
         int threadCount,
-        int fillHistorySize,
+
         int maxSessions,
         int maxConnections,
         int connectionsPerSecond,
         int maxStreams,
         int anonymousCallsPerSecond) {
-    public static final WebSettings DEFAULTS =
-            new WebSettings(true, "USDT", 1, 1 << 20, 1_000, 3_000, 1_000, 20_000, 2_000);
+    public static final WebSettings DEFAULTS = new WebSettings(true, "USDT", 1, 1_000, 3_000, 1_000, 20_000, 2_000);
 
     public WebSettings {
         ConfigChecks.checkPattern("quote_asset", quoteAsset, "[A-Z0-9]{2,10}");
         ConfigChecks.checkRange("thread_count", threadCount, 1, 64);
-        ConfigChecks.checkRange("fill_history_size", fillHistorySize, 1, 1 << 24);
+
         ConfigChecks.checkRange("max_sessions", maxSessions, 1, 1 << 20);
         ConfigChecks.checkRange("max_connections", maxConnections, 1, 1 << 20);
         ConfigChecks.checkRange("connections_per_second", connectionsPerSecond, 40, 1 << 20);

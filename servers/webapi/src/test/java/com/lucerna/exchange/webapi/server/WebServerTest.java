@@ -20,7 +20,6 @@ import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.call.ApiException;
-import com.lucerna.exchange.webapi.history.FillHistory;
 import com.lucerna.exchange.webapi.market.ExchangeInfo;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.market.PublicData;
@@ -76,9 +75,7 @@ class WebServerTest {
         EpochClock clock = () -> 1_000;
         var options = SessionOptions.createDefault(List.of(address), KEY);
         var publicData = new SessionExecutor<>(
-                loops.next(),
-                shard::createClientNetwork,
-                group -> new PublicData(group, options, new FillHistory(1), 1));
+                loops.next(), shard::createClientNetwork, group -> new PublicData(group, options, 1));
         var accounts = new SessionExecutor<>(
                 loops.next(),
                 shard::createClientNetwork,
@@ -89,7 +86,7 @@ class WebServerTest {
                         },
                         clock,
                         1));
-        var settings = new WebSettings(true, "USDT", 1, 1, 1, 1_000, CONNECTIONS_PER_SECOND, 1, 100);
+        var settings = new WebSettings(true, "USDT", 1, 1, 1_000, CONNECTIONS_PER_SECOND, 1, 100);
         server = new WebServer(
                 loops,
                 address,

@@ -98,8 +98,13 @@ final class WebClient implements AutoCloseable {
     }
 
     HttpResponse<String> getSigned(String path, ApiKey key) throws IOException, InterruptedException {
+        return getSigned(path, key, Map.of());
+    }
+
+    HttpResponse<String> getSigned(String path, ApiKey key, Map<String, String> parameters)
+            throws IOException, InterruptedException {
         return sendUntilAdmitted(() -> HttpRequest.newBuilder(
-                        baseUri.resolve(path + "?" + formatQuery(signParameters(key, Map.of()))))
+                        baseUri.resolve(path + "?" + formatQuery(signParameters(key, parameters))))
                 .header("X-MBX-APIKEY", key.computeWebKey()));
     }
 

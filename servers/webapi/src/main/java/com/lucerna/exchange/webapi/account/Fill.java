@@ -1,4 +1,4 @@
-package com.lucerna.exchange.webapi.history;
+package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;

@@ -1,0 +1,146 @@
+package com.lucerna.exchange.client.history;
+
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.config.ConfigChecks;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/**
+ * An account's events from any sequence number, each once and in order. What the operators no longer hold comes from the
+ * archive, while the live events wait.
+ */
+public final class AccountStream implements SessionListener {
+    private static final int RETRY_DELAY_MS = 250;
+
+    /** Older waiting events are dropped, and read from the archive too. */
+    private static final int MAX_WAITING_EVENTS = 65_536;
+
+    /** Receives the stream on the session's thread. */
+    public interface Listener {
+        void onEvent(AccountEvent event);
+
+        /** Reports events that neither the operators nor an archive hold, so the account must be read anew. */
+        void onMissingEvents(long firstSequence, long lastSequence);
+
+        /** Reports that the stream waits, because an attempt to read earlier events failed. Another follows. */
+        default void onDelay(Throwable cause) {}
+    }
+
+    private final AsyncSession session;
+    private final Listener listener;
+    private final ArrayDeque<AccountEvent> waitingEvents = new ArrayDeque<>();
+    private long nextSequence;
+    private boolean isRecovering;
+    private boolean isRecoveryDue;
+
+    private AccountStream(AsyncSession session, long nextSequence, Listener listener) {
+        this.session = session;
+        this.nextSequence = nextSequence;
+        this.listener = listener;
+    }
+
+    /** Starts the session's only stream at {@code fromSequence}, or at the next event if that is 0. */
+    public static CompletableFuture<AccountStream> startStream(
+            AsyncSession session, long fromSequence, Listener listener) {
+        return session.readAccount().thenApply(account -> {
+            ConfigChecks.checkRange("fromSequence", fromSequence, 0, account.sequence() + 1);
+            var stream =
+                    new AccountStream(session, fromSequence == 0 ? account.sequence() + 1 : fromSequence, listener);
+            session.setAccountListener(stream);
+            session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
+            return stream;
+        });
+    }
+
+    @Override
+    public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+        if (waitingEvents.size() == MAX_WAITING_EVENTS) {
+            waitingEvents.remove();
+        }
+        waitingEvents.add(AccountEvent.decodeEvent(buffer, offset));
+        advanceStream();
+    }
+
+    @Override
+    public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+        isRecoveryDue = true;
+        advanceStream();
+    }
+
+    private void advanceStream() {
+        if (isRecovering) {
+            return;
+        }
+        while (!waitingEvents.isEmpty() && waitingEvents.element().sequence() <= nextSequence) {
+            deliverEvent(waitingEvents.remove());
+        }
+        if (isRecoveryDue || !waitingEvents.isEmpty()) {
+            isRecovering = true;
+            isRecoveryDue = false;
+            awaitRead(session::readAccount, account -> recoverThrough(account.sequence()));
+        }
+    }
+
+    private void recoverThrough(long lastSequence) {
+        if (nextSequence > lastSequence) {
+            isRecovering = false;
+            advanceStream();
+            return;
+        }
+        awaitRead(this::readEvents, events -> {
+            events.forEach(this::deliverEvent);
+            if (events.isEmpty()) {
+                skipTo(lastSequence + 1);
+            }
+            recoverThrough(lastSequence);
+        });
+    }
+
+    private CompletableFuture<List<AccountEvent>> readEvents() {
+        return HistoryQuery.EVENTS
+                .withFirstId(nextSequence)
+                .readPage(session)
+                .thenApply(HistoryPage::rows)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ExchangeException.Refused refused
+                                && refused.getRefusal() == Refusal.NO_ARCHIVE
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** {@code handler} runs as a task of the session, so that an exception of the listener is not lost in a future. */
+    private <T> void awaitRead(Supplier<CompletableFuture<T>> read, Consumer<T> handler) {
+        var _ = read.get()
+                .whenComplete((result, failure) -> session.scheduleTask(failure == null ? 1 : RETRY_DELAY_MS, () -> {
+                    if (failure == null) {
+                        handler.accept(result);
+                    } else {
+                        listener.onDelay(Objects.requireNonNullElse(failure.getCause(), failure));
+                        awaitRead(read, handler);
+                    }
+                }));
+    }
+
+    private void deliverEvent(AccountEvent event) {
+        if (event.sequence() >= nextSequence) {
+            skipTo(event.sequence());
+            nextSequence++;
+            listener.onEvent(event);
+        }
+    }
+
+    private void skipTo(long sequence) {
+        if (sequence > nextSequence) {
+            listener.onMissingEvents(nextSequence, sequence - 1);
+            nextSequence = sequence;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package com.lucerna.exchange.archive.history;
+
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.protocol.HistoryKinds;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import java.util.Optional;
+
+/**
+ * A validated {@code HistoryQuery}. Times are inclusive.
+ *
+ * @param cursorMajor with {@code cursorMinor}, the key at which the page starts; 0 for the first page
+ */
+record HistoryFilter(
+        HistoryKind kind,
+        int accountId,
+        int marketId,
+        boolean isDescending,
+        int maxCount,
+        long fromTimeMs,
+        long toTimeMs,
+        long fromId,
+        long orderId,
+        String clientOrderId,
+        int kindMask,
+        int intervalMinutes,
+        long cursorMajor,
+        long cursorMinor) {
+
+    private static final int MAX_INTERVAL_MINUTES = 31 * 1440;
+
+    /** Bounds the stored candles that one candle of a reply sums. */
+    private static final int MAX_SUMMED_CANDLES = 64;
+
+    /** Returns nothing if a field is out of range. */
+    static Optional<HistoryFilter> decodeQuery(HistoryQueryDecoder query, int accountId) {
+        var filter = new HistoryFilter(
+                query.kind(),
+                HistoryKinds.hasAccount(query.kind()) ? accountId : RowKey.PUBLIC,
+                query.marketId(),
+                query.isDescending() == Flag.YES,
+                Math.min(query.maxCount(), HistoryKinds.MAX_PAGE_SIZE),
+                query.fromTimeMs(),
+                query.toTimeMs(),
+                query.fromId(),
+                query.orderId(),
+                query.clientOrderId(),
+                query.kindMask(),
+                query.intervalMinutes(),
+                query.cursorMajor(),
+                query.cursorMinor());
+        return Optional.of(filter).filter(HistoryFilter::isValid);
+    }
+
+    private boolean isValid() {
+        boolean isKindValid = switch (kind) {
+            case ORDERS, LEDGER, FUNDING_RATES -> true;
+            case FILLS, TRADES, AUDITED_TRADES -> fromId == 0 || marketId != 0;
+            case EVENTS -> !isDescending;
+            case CANDLES ->
+                marketId != 0
+                        && intervalMinutes >= 1
+                        && intervalMinutes <= MAX_INTERVAL_MINUTES
+                        && intervalMinutes / getStoredMinutes() <= MAX_SUMMED_CANDLES;
+            default -> false;
+        };
+        return isKindValid
+                && maxCount > 0
+                && (accountId | fromTimeMs | toTimeMs | fromId | orderId | cursorMajor | cursorMinor) >= 0;
+    }
+
+    /** Returns the length of the stored candles that make up those of this query. */
+    int getStoredMinutes() {
+        return RowMessages.CANDLE_MINUTES.stream()
+                .filter(minutes -> intervalMinutes % minutes == 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    boolean hasKind(int code) {
+        return kindMask == 0 || (code < Short.SIZE && (kindMask >> code & 1) != 0);
+    }
+
+    boolean hasMarket(int candidateId) {
+        return marketId == 0 || candidateId == marketId;
+    }
+}

@@ -1,0 +1,290 @@
+package com.lucerna.exchange.archive.history;
+
+import com.lucerna.exchange.archive.index.IndexStore;
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.DamagedArchiveException;
+import com.lucerna.exchange.archive.replay.ArchiveReplay;
+import com.lucerna.exchange.archive.replay.StartState;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.Limits;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes the archived log and passes the outputs to a {@link HistoryWriter} on another thread. After a start it replays
+ * from a snapshot to the index's position without writing. A failure stops only the history, never the copy of the log.
+ */
+public final class HistoryIndexer implements Agent {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryIndexer.class);
+    private static final int MAX_ENTRIES_PER_CYCLE = 256;
+
+    /** A larger batch has fewer rows for each event, because it holds only an order's last state. */
+    private static final int FULL_BATCH_BYTES = 16 << 20;
+
+    private static final long BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long RETRY_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+
+    /** The index holds the outputs of every entry up to this one. */
+    public record IndexedState(long position, long timeMs) {
+        static final IndexedState NONE = new IndexedState(0, 0);
+    }
+
+    private final ArchivedLog log;
+    private final Supplier<List<StartState>> stateLister;
+    private final IndexStore store;
+    private final LongSupplier expiryTimeSupplier;
+    private final Executor writeExecutor;
+    private final NanoClock clock;
+    private final AtomicLong awaitedPosition = new AtomicLong();
+    private Runnable progressListener = () -> {};
+    private OutputBatch batch = new OutputBatch();
+    private OutputBatch submittedBatch = new OutputBatch();
+    private CompletableFuture<?> write = CompletableFuture.completedFuture(0);
+    private @Nullable Run run;
+
+    /** A start before this position would lead into a hole. */
+    private long minStartPosition;
+
+    private long submittedPosition;
+    private long lastSubmitNs;
+    private long retryTimeNs;
+    private volatile IndexedState indexed = IndexedState.NONE;
+    private volatile @Nullable String alarm;
+
+    /** One engine, from its load until a hole, a truncation of the log or a failure. */
+    private static final class Run {
+        final ArchiveReplay replay;
+        final AccountReader accounts;
+        final IndexProgress progress;
+        final int truncationCount;
+
+        /** Null until the replay has reached {@link #progress}. */
+        @Nullable
+        HistoryWriter writer;
+
+        Run(ArchiveReplay replay, IndexProgress progress, int truncationCount) {
+            this.replay = replay;
+            this.progress = progress;
+            this.truncationCount = truncationCount;
+            accounts = new AccountReader(replay.getEngine());
+        }
+    }
+
+    public HistoryIndexer(
+            ArchivedLog log,
+            Supplier<List<StartState>> stateLister,
+            IndexStore store,
+            LongSupplier expiryTimeSupplier,
+            Executor writeExecutor,
+            NanoClock clock) {
+        this.log = log;
+        this.stateLister = stateLister;
+        this.store = store;
+        this.expiryTimeSupplier = expiryTimeSupplier;
+        this.writeExecutor = writeExecutor;
+        this.clock = clock;
+        retryTimeNs = clock.nanoTime();
+        lastSubmitNs = retryTimeNs;
+    }
+
+    /** Sets what runs, on any thread, after each change of {@link #getIndexedState()}. */
+    public void setProgressListener(Runnable listener) {
+        progressListener = listener;
+    }
+
+    /** Any thread may call it. */
+    public IndexedState getIndexedState() {
+        return indexed;
+    }
+
+    /** Ends the batch once it reaches {@code position}, and returns whether that is a new request. Thread-safe. */
+    public boolean requestPosition(long position) {
+        return awaitedPosition.getAndSet(position) != position;
+    }
+
+    /** Any thread may call it. */
+    public Optional<String> findAlarm() {
+        return Optional.ofNullable(alarm);
+    }
+
+    @Override
+    public int doWork() {
+        try {
+            if (run != null && run.truncationCount != log.getTruncationCount()) {
+                endRun();
+            }
+            if (run == null && clock.nanoTime() - retryTimeNs >= 0) {
+                startRun();
+            }
+            return run == null ? 0 : executeEntries(run);
+        } catch (RuntimeException e) {
+            LOGGER.error("cannot index the history after position={}", indexed.position(), e);
+            alarm = "The history cannot be indexed: " + e.getMessage();
+            if (e instanceof DamagedArchiveException && run != null) {
+                minStartPosition = run.replay.getState().getPosition() + 1;
+            } else {
+                retryTimeNs = clock.nanoTime() + RETRY_INTERVAL_NS;
+            }
+            endRun();
+            return 0;
+        }
+    }
+
+    private void startRun() {
+        int truncationCount = log.getTruncationCount();
+        IndexProgress progress;
+        try (IndexView view = store.openView()) {
+            progress = IndexProgress.readProgress(view);
+        }
+        loadStartState(progress.position())
+                .ifPresent(start -> run = new Run(new ArchiveReplay(log, start), progress, truncationCount));
+    }
+
+    /** Prefers the last state at or before {@code position}, and otherwise takes the first after it. */
+    private Optional<RestoredEpoch> loadStartState(long position) {
+        List<StartState> states = stateLister.get().stream()
+                .filter(state -> state.position() >= minStartPosition)
+                .toList();
+        return states.reversed().stream()
+                .filter(state -> state.position() <= position)
+                .findFirst()
+                .or(() -> states.stream().findFirst())
+                .flatMap(state -> state.loader().get());
+    }
+
+    private int executeEntries(Run current) {
+        ClusterState state = current.replay.getState();
+        long lastPosition = log.getLastPosition();
+        int entryCount = 0;
+        for (; ; entryCount++) {
+            if (current.writer == null && !joinIndex(current)) {
+                return 1;
+            }
+            if (entryCount == MAX_ENTRIES_PER_CYCLE || state.getPosition() >= lastPosition || isBatchFull()) {
+                break;
+            }
+            int startOffset = batch.outputs.getLength();
+            LogEntry entry = current.replay.executeNextEntry(batch.outputs);
+            if (entry == null) {
+                submitBatch(current);
+                minStartPosition = current.truncationCount == log.getTruncationCount()
+                        ? state.getPosition() + 1
+                        : minStartPosition;
+                endRun();
+                return 1;
+            }
+            if (current.writer == null) {
+                batch.clear();
+            } else if (batch.outputs.getLength() > startOffset
+                    || entry.getKind().isEpochEnd()) {
+                batch.steps.add(new OutputBatch.Step(
+                        state.getPosition(),
+                        state.getTimeMs(),
+                        current.replay.getChain().getHashPrefix(),
+                        batch.outputs.getLength(),
+                        current.accounts.getCash(Limits.INSURANCE_ACCOUNT_ID),
+                        current.accounts.getCash(Limits.FEE_ACCOUNT_ID)));
+            }
+        }
+        if (isBatchFull() || (write.isDone() && isBatchDue(state.getPosition()))) {
+            submitBatch(current);
+        }
+        return entryCount;
+    }
+
+    /** Starts to write once the replay has reached the index. Returns false if that ended the run. */
+    private boolean joinIndex(Run current) {
+        ClusterState state = current.replay.getState();
+        IndexProgress progress = current.progress;
+        long hashPrefix = current.replay.getChain().getHashPrefix();
+        if (state.getPosition() < progress.position() && state.getTimeMs() <= progress.timeMs()) {
+            return true;
+        }
+        if (state.getPosition() <= progress.position() && hashPrefix != progress.hashPrefix()) {
+            LOGGER.warn("the index holds replaced entries up to position={}; rebuilding it", progress.position());
+            endRun();
+            store.deleteAllRows();
+            minStartPosition = 0;
+            return false;
+        }
+        current.writer = new HistoryWriter(store, progress, current.accounts, expiryTimeSupplier);
+        if (state.getPosition() > progress.position()) {
+            current.writer.writeGap(state, hashPrefix, current.accounts);
+        } else {
+            alarm = null;
+        }
+        return true;
+    }
+
+    private boolean isBatchFull() {
+        return batch.outputs.getLength() >= FULL_BATCH_BYTES;
+    }
+
+    private boolean isBatchDue(long position) {
+        long awaited = awaitedPosition.get();
+        return position > submittedPosition
+                && (clock.nanoTime() - lastSubmitNs >= BATCH_INTERVAL_NS
+                        || (awaited > submittedPosition && awaited <= position));
+    }
+
+    private void submitBatch(Run current) {
+        HistoryWriter writer = current.writer;
+        if (writer == null) {
+            return;
+        }
+        write.join();
+        OutputBatch full = batch;
+        batch = submittedBatch;
+        batch.clear();
+        submittedBatch = full;
+        full.marketUnits = current.accounts.readMarketUnits();
+        var state = new IndexedState(
+                current.replay.getState().getPosition(),
+                current.replay.getState().getTimeMs());
+        submittedPosition = state.position();
+        lastSubmitNs = clock.nanoTime();
+        write = CompletableFuture.runAsync(
+                () -> {
+                    writer.writeBatch(full);
+                    indexed = state;
+                },
+                writeExecutor);
+        var _ = write.thenRun(progressListener);
+    }
+
+    private void endRun() {
+        write = write.handle((_, _) -> 0);
+        write.join();
+        indexed = IndexedState.NONE;
+        submittedPosition = 0;
+        batch.clear();
+        if (run != null) {
+            run.replay.close();
+            run = null;
+        }
+    }
+
+    @Override
+    public void onClose() {
+        endRun();
+    }
+
+    @Override
+    public String roleName() {
+        return "history-indexer";
+    }
+}

@@ -1,0 +1,261 @@
+package com.lucerna.exchange.archive.history;
+
+import com.lucerna.exchange.archive.index.IndexStore;
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
+import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AuditedTradeRowDecoder;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.LedgerRowDecoder;
+import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Answers one {@code HistoryQuery} from a view of the index. */
+public final class HistoryReader {
+    private static final int MAX_GAP_COUNT = 1000;
+
+    private final IndexView view;
+    private final HistoryFilter filter;
+    private final PageBuilder page;
+    private final long expiryTimeMs;
+
+    /** The start of the period that the query covers, which {@code fromId} can raise. */
+    private long fromTimeMs;
+
+    private HistoryReader(IndexView view, HistoryFilter filter, long minExpiryTimeMs) {
+        this.view = view;
+        this.filter = filter;
+        page = new PageBuilder(view, filter);
+        expiryTimeMs =
+                Math.max(minExpiryTimeMs, IndexProgress.readProgress(view).expiryTimeMs());
+        fromTimeMs = filter.fromTimeMs();
+    }
+
+    /** Returns a {@code HistoryReply} or a {@code QueryError}. Rows before {@code expiryTimeMs} count as a gap. */
+    public static DirectBuffer executeQuery(
+            IndexStore store, HistoryQueryDecoder query, int accountId, long expiryTimeMs) {
+        try (IndexView view = store.openView()) {
+            return HistoryFilter.decodeQuery(query, accountId)
+                    .map(filter -> new HistoryReader(view, filter, expiryTimeMs).readPage())
+                    .orElseGet(() -> RowMessages.encodeMessage(
+                            new QueryErrorEncoder(), error -> error.code(ResultCode.MALFORMED)));
+        }
+    }
+
+    private DirectBuffer readPage() {
+        switch (filter.kind()) {
+            case ORDERS -> {
+                skipToId(0, Math.max(filter.orderId(), filter.fromId()));
+                new OrderReader(view, filter, page, expiryTimeMs).readOrders();
+            }
+            case FILLS -> readFills();
+            case LEDGER -> readLedger();
+            case EVENTS ->
+                page.scanRange(
+                        Table.EVENTS, filter.accountId(), List.of(0), filter.fromId(), Long.MAX_VALUE, this::addEvents);
+            case TRADES, AUDITED_TRADES -> readTrades();
+            case FUNDING_RATES -> scanPublicRows(Table.FUNDING_RATES, page::addRow);
+            default -> readCandles();
+        }
+        return page.encodeReply(listGaps());
+    }
+
+    /** An order can change at any time after it was placed, so later gaps concern a query for orders too. */
+    private List<Row> listGaps() {
+        long toTimeMs = switch (filter.kind()) {
+            case ORDERS -> Long.MAX_VALUE;
+            case CANDLES -> computePeriodEndMs(filter.toTimeMs());
+            default -> filter.toTimeMs();
+        };
+        int owner = filter.accountId();
+        List<Row> gaps = new ArrayList<>();
+        if (fromTimeMs < expiryTimeMs) {
+            gaps.add(new Row(new RowKey(Table.GAPS, owner, 0, expiryTimeMs - 1, 0), 0));
+        }
+        view.scanRows(
+                new RowKey(Table.GAPS, owner, 0, Math.max(fromTimeMs, expiryTimeMs), 0), List.of(0), false, stored -> {
+                    Row gap = filter.kind() == HistoryKind.FILLS ? GatewayFillImport.narrowGap(view, stored) : stored;
+                    if (gap.number() <= toTimeMs && gap.key().major() >= fromTimeMs) {
+                        gaps.add(
+                                gaps.size() < MAX_GAP_COUNT
+                                        ? gap
+                                        : new Row(gap.key(), gaps.removeLast().number()));
+                    }
+                    return gap.number() <= toTimeMs;
+                });
+        return gaps;
+    }
+
+    private void readFills() {
+        skipToId(filter.marketId(), filter.fromId());
+        skipToId(0, filter.orderId());
+        Consumer<Row> visitor = row -> {
+            FillEventDecoder fill = Messages.wrapDecoder(new FillEventDecoder(), row.bytes(), 0);
+            if (fill.tradeId() >= filter.fromId()
+                    && filter.hasMarket(fill.marketId())
+                    && filter.hasKind(fill.kindRaw())
+                    && fill.timeMs() >= Math.max(fromTimeMs, expiryTimeMs)
+                    && fill.timeMs() <= filter.toTimeMs()) {
+                page.addRow(row);
+            }
+        };
+        if (filter.orderId() == 0) {
+            Stream<CashClass> classes = Arrays.stream(FillKind.values())
+                    .filter(kind -> filter.hasKind(kind.value()))
+                    .map(CashClass::classifyFill)
+                    .distinct();
+            scanCashChanges(
+                    Stream.concat(classes, Stream.of(CashClass.IMPORTED_FILL)).toList(), visitor);
+        } else {
+            page.scanRange(
+                    Table.ORDER_FILLS, filter.accountId(), List.of(0), filter.orderId(), filter.orderId(), visitor);
+        }
+    }
+
+    private void readTrades() {
+        skipToId(filter.marketId(), filter.fromId());
+        scanPublicRows(Table.TRADES, row -> {
+            var trade = new UnsafeBuffer();
+            Messages.wrapDecoder(new AuditedTradeRowDecoder(), row.bytes(), 0).wrapTrade(trade);
+            if (Messages.wrapDecoder(new TradeEventDecoder(), trade, 0).sequence() >= filter.fromId()) {
+                page.addMessage(row.key(), filter.kind() == HistoryKind.AUDITED_TRADES ? row.bytes() : trade);
+            }
+        });
+    }
+
+    /** Raises the start of the period to a time at or before that of {@code id}. */
+    private void skipToId(int partition, long id) {
+        if (id != 0) {
+            view.findNearestRow(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, partition, id, 0), true)
+                    .ifPresent(row -> fromTimeMs = Math.max(fromTimeMs, row.number()));
+        }
+    }
+
+    private void readLedger() {
+        List<CashClass> classes = Arrays.stream(LedgerKind.values())
+                .filter(kind -> filter.hasKind(kind.value()))
+                .flatMap(kind -> CashClass.listClasses(kind).stream())
+                .distinct()
+                .toList();
+        scanCashChanges(classes, row -> {
+            if (Messages.getTemplateId(row.bytes(), 0) == FillEventDecoder.TEMPLATE_ID) {
+                addFillPart(row, filter.isDescending());
+                addFillPart(row, !filter.isDescending());
+            } else if (filter.hasKind(
+                    Messages.wrapDecoder(new LedgerRowDecoder(), row.bytes(), 0).kindRaw())) {
+                page.addRow(row);
+            }
+        });
+    }
+
+    /** A fill first realizes its profit or loss, and then pays its fee. */
+    private void addFillPart(Row row, boolean isFee) {
+        FillEventDecoder fill = Messages.wrapDecoder(new FillEventDecoder(), row.bytes(), 0);
+        LedgerKind feeKind = fill.kind() == FillKind.LIQUIDATION ? LedgerKind.LIQUIDATION_PENALTY : LedgerKind.FEE;
+        LedgerKind kind = isFee ? feeKind : LedgerKind.REALIZED_PNL;
+        long amount = isFee ? -fill.fee() : fill.realizedPnl();
+        if (amount != 0 && filter.hasKind(kind.value())) {
+            page.addMessage(
+                    row.key().withOrder(row.key().major(), row.key().minor() + (isFee ? 1 : 0)),
+                    RowMessages.encodeMessage(
+                            new LedgerRowEncoder(),
+                            part -> part.sequence(fill.sequence())
+                                    .marketId(fill.marketId())
+                                    .kind(kind)
+                                    .amount(amount)
+                                    .cash(fill.cash() + (isFee ? 0 : fill.fee()))
+                                    .timeMs(fill.timeMs())
+                                    .tradeId(fill.tradeId())));
+        }
+    }
+
+    private void addEvents(Row row) {
+        DirectBuffer events = row.bytes();
+        long sequence = row.key().major() - MessageList.countMessages(events, 0, events.capacity());
+        for (int offset = 0; offset < events.capacity(); offset = MessageList.getNextItemOffset(events, offset)) {
+            if (++sequence >= filter.fromId()) {
+                page.addMessage(
+                        row.key().withOrder(sequence, 0),
+                        new UnsafeBuffer(
+                                events,
+                                offset + MessageList.LENGTH_BYTES,
+                                MessageList.getMessageLength(events, offset)));
+            }
+        }
+    }
+
+    /** Returns the candles that start in the query's period, each with all of its trades. */
+    private void readCandles() {
+        int minutes = filter.intervalMinutes();
+        long minTimeMs = Math.max(fromTimeMs, expiryTimeMs);
+        var periods = new LinkedHashMap<RowKey, Candle>();
+        page.scanRange(
+                Table.CANDLES,
+                filter.getStoredMinutes(),
+                List.of(filter.marketId()),
+                minTimeMs == 0 ? 0 : computePeriodEndMs(minTimeMs - 1) + 1,
+                computePeriodEndMs(filter.toTimeMs()),
+                row -> {
+                    long timeMs = row.key().major();
+                    RowKey key = row.key()
+                            .withOrder(
+                                    filter.isDescending()
+                                            ? computePeriodEndMs(timeMs)
+                                            : Candle.computeStartTimeMs(timeMs, minutes),
+                                    0);
+                    periods.merge(key, Candle.decodeRow(row.bytes(), 0), Candle::mergeCandle);
+                    if (periods.size() > filter.maxCount()) {
+                        page.endPage(key);
+                    }
+                });
+        if (page.hasEnded()) {
+            page.endPage(periods.pollLastEntry().getKey());
+        }
+        periods.forEach((key, candle) -> page.addMessage(
+                key, RowMessages.encodeCandle(candle, Candle.computeStartTimeMs(key.major(), minutes))));
+    }
+
+    private long computePeriodEndMs(long timeMs) {
+        return Candle.computeStartTimeMs(Math.min(timeMs, Long.MAX_VALUE / 2), filter.intervalMinutes())
+                + TimeUnit.MINUTES.toMillis(filter.intervalMinutes())
+                - 1;
+    }
+
+    private void scanCashChanges(List<CashClass> classes, Consumer<Row> visitor) {
+        List<Integer> partitions = classes.stream()
+                .map(each -> each.getPartition(filter.marketId()))
+                .toList();
+        scanPeriod(Table.CASH_CHANGES, filter.accountId(), partitions, visitor);
+    }
+
+    private void scanPublicRows(Table table, Consumer<Row> visitor) {
+        scanPeriod(
+                table,
+                RowKey.PUBLIC,
+                filter.marketId() != 0 ? List.of(filter.marketId()) : view.listPartitions(table, RowKey.PUBLIC),
+                visitor);
+    }
+
+    private void scanPeriod(Table table, int owner, List<Integer> partitions, Consumer<Row> visitor) {
+        page.scanRange(table, owner, partitions, Math.max(fromTimeMs, expiryTimeMs), filter.toTimeMs(), visitor);
+    }
+}

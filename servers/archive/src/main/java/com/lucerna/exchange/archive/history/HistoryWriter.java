@@ -1,0 +1,282 @@
+package com.lucerna.exchange.archive.history;
+
+import com.lucerna.exchange.archive.index.IndexStore;
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.AuditedTradeRowEncoder;
+import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.FundingEventDecoder;
+import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
+import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Turns output records into rows of the index. One thread at a time calls it. */
+final class HistoryWriter {
+    /** A fill yields two ledger rows, which take its ordinal and the next. */
+    private static final int ORDINAL_STEP = 2;
+
+    private final IndexStore store;
+    private final LongSupplier expiryTimeSupplier;
+    private final List<Row> rows = new ArrayList<>();
+    private final EventRuns eventRuns = new EventRuns(rows);
+    private final Map<RowKey, Candle> minuteCandles = new LinkedHashMap<>();
+    private final Map<Integer, Long> lastTradeTimesMs = new HashMap<>();
+    private final OrderEventDecoder order = new OrderEventDecoder();
+    private final FillEventDecoder fill = new FillEventDecoder();
+    private final BalanceEventDecoder balance = new BalanceEventDecoder();
+    private final TradeEventDecoder trade = new TradeEventDecoder();
+
+    /** Points at the row of the last {@code TradeEvent}, which the two fills that follow it complete. */
+    private final AuditedTradeRowEncoder lastTrade = new AuditedTradeRowEncoder();
+
+    private final byte[] clientOrderId = new byte[256];
+
+    /** The cash of the insurance fund and of the fee account, by account id, after their last ledger row. */
+    private final long[] systemCash = new long[2];
+
+    private long position;
+    private long timeMs;
+    private long hashPrefix;
+    private long nextOrdinal;
+    private long lastOrderId;
+    private long lastOrderTimeMs;
+    private long expiryTimeMs;
+
+    /** This writer has seen the first event of every order from this id on. */
+    private long firstContinuousOrderId = Long.MAX_VALUE;
+
+    /** Continues after {@code progress}, from the state that {@code accounts} reads. */
+    HistoryWriter(IndexStore store, IndexProgress progress, AccountReader accounts, LongSupplier expiryTimeSupplier) {
+        this.store = store;
+        this.expiryTimeSupplier = expiryTimeSupplier;
+        position = progress.position();
+        timeMs = progress.timeMs();
+        hashPrefix = progress.hashPrefix();
+        nextOrdinal = progress.nextOrdinal();
+        lastOrderId = progress.lastOrderId();
+        lastOrderTimeMs = progress.lastOrderTimeMs();
+        expiryTimeMs = progress.expiryTimeMs();
+        Arrays.setAll(systemCash, accounts::getCash);
+    }
+
+    /** Records that the entries up to {@code state} are missing, for each account whose sequence number has moved. */
+    void writeGap(ClusterState state, long stateHashPrefix, AccountReader accounts) {
+        long startTimeMs = timeMs;
+        advanceTo(state.getPosition(), state.getTimeMs(), stateHashPrefix);
+        rows.add(new Row(new RowKey(Table.GAPS, RowKey.PUBLIC, 0, timeMs, position), startTimeMs));
+        rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, lastOrderId + 1, 0), 0));
+        try (IndexView view = store.openView()) {
+            for (int accountId = accounts.getMaxAccountId(); accountId >= 0; accountId--) {
+                AccountReplyDecoder account = accounts.findAccount(accountId);
+                if (account != null && (accountId < systemCash.length || hasMissingEvents(view, account))) {
+                    rows.add(new Row(new RowKey(Table.GAPS, accountId, 0, timeMs, position), startTimeMs));
+                    addLedgerRow(accountId, 0, LedgerKind.OPENING_BALANCE, account.sequence(), 0, account.cash());
+                }
+            }
+        }
+        commitRows();
+    }
+
+    private static boolean hasMissingEvents(IndexView view, AccountReplyDecoder account) {
+        return account.sequence() > 0
+                && view.findRow(new RowKey(Table.EVENTS, account.accountId(), 0, account.sequence(), 0))
+                        .isEmpty();
+    }
+
+    void writeBatch(OutputBatch batch) {
+        DirectBuffer outputs = batch.outputs.getBuffer();
+        int offset = 0;
+        for (OutputBatch.Step step : batch.steps) {
+            advanceTo(step.position(), step.timeMs(), step.hashPrefix());
+            for (; offset < step.endOffset(); offset += OutputRecord.getRecordLength(outputs, offset)) {
+                addRecord(outputs, offset);
+            }
+            addCollectedCash(Limits.INSURANCE_ACCOUNT_ID, step.insuranceCash());
+            addCollectedCash(Limits.FEE_ACCOUNT_ID, step.feeCash());
+        }
+        batch.marketUnits.forEach((marketId, unit) ->
+                rows.add(new Row(new RowKey(Table.MARKET_UNITS, RowKey.PUBLIC, marketId, 0, 0), unit)));
+        eventRuns.flushRuns();
+        addCandleRows();
+        commitRows();
+    }
+
+    private void advanceTo(long newPosition, long newTimeMs, long newHashPrefix) {
+        nextOrdinal = newTimeMs == timeMs ? nextOrdinal : 0;
+        position = newPosition;
+        timeMs = newTimeMs;
+        hashPrefix = newHashPrefix;
+    }
+
+    private void commitRows() {
+        expiryTimeMs = Math.max(expiryTimeMs, expiryTimeSupplier.getAsLong());
+        rows.add(
+                new IndexProgress(position, timeMs, hashPrefix, nextOrdinal, lastOrderId, lastOrderTimeMs, expiryTimeMs)
+                        .encodeRow());
+        store.writeRows(rows);
+        rows.clear();
+    }
+
+    private void addRecord(DirectBuffer outputs, int offset) {
+        int key = OutputRecord.getKey(outputs, offset);
+        if (OutputRecord.getRoute(outputs, offset) == OutputRecord.ROUTE_ACCOUNT) {
+            eventRuns.addEvent(key, OutputRecord.getSequence(outputs, offset), wrapMessage(outputs, offset));
+        }
+        switch (OutputRecord.getTemplateId(outputs, offset)) {
+            case OrderEventDecoder.TEMPLATE_ID -> addOrderRows(key, wrapMessage(outputs, offset));
+            case FillEventDecoder.TEMPLATE_ID -> addFillRows(key, wrapMessage(outputs, offset));
+            case BalanceEventDecoder.TEMPLATE_ID -> addBalanceRow(key, wrapMessage(outputs, offset));
+            case TradeEventDecoder.TEMPLATE_ID -> addTradeRows(key, wrapMessage(outputs, offset));
+            case FundingEventDecoder.TEMPLATE_ID ->
+                addMarketRow(Table.FUNDING_RATES, key, wrapMessage(outputs, offset));
+            default -> {}
+        }
+    }
+
+    private static DirectBuffer wrapMessage(DirectBuffer outputs, int recordOffset) {
+        return new UnsafeBuffer(
+                outputs,
+                recordOffset + OutputRecord.HEADER_BYTES,
+                OutputRecord.getMessageLength(outputs, recordOffset));
+    }
+
+    private void addOrderRows(int accountId, DirectBuffer message) {
+        long orderId = Messages.wrapDecoder(order, message, 0).orderId();
+        rows.add(new Row(new RowKey(Table.ORDERS, accountId, order.marketId(), orderId, 0), timeMs, message));
+        // An order that was placed during a gap has no row yet, so its later events write one too.
+        if (order.clientOrderIdLength() > 0 && (orderId > lastOrderId || orderId < firstContinuousOrderId)) {
+            int hash = RowMessages.hashClientOrderId(
+                    clientOrderId, order.getClientOrderId(clientOrderId, 0, clientOrderId.length));
+            rows.add(new Row(new RowKey(Table.CLIENT_ORDER_IDS, accountId, hash, orderId, 0), order.marketId()));
+        }
+        if (orderId > lastOrderId) {
+            if (timeMs != lastOrderTimeMs) {
+                rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, orderId, 0), timeMs));
+                rows.add(new Row(new RowKey(Table.FIRST_ORDER_IDS, RowKey.PUBLIC, 0, timeMs, 0), orderId));
+            }
+            firstContinuousOrderId = Math.min(firstContinuousOrderId, orderId);
+            lastOrderId = orderId;
+            lastOrderTimeMs = timeMs;
+        }
+    }
+
+    private void addFillRows(int accountId, DirectBuffer message) {
+        Messages.wrapDecoder(fill, message, 0);
+        noteOwnEvent(accountId, fill.realizedPnl() - fill.fee(), fill.cash());
+        rows.addAll(CashClass.classifyFill(fill.kind())
+                .createRows(accountId, fill.marketId(), timeMs, takeOrdinal(), message));
+        if (fill.marketId() != trade.marketId() || fill.tradeId() != trade.sequence()) {
+            throw new IllegalStateException("the fill of tradeId=" + fill.tradeId() + " does not follow its trade");
+        } else if (fill.side() == trade.takerSide()) {
+            lastTrade.takerAccountId(accountId).takerFee(fill.fee());
+        } else {
+            lastTrade.makerAccountId(accountId).makerFee(fill.fee());
+        }
+        if (fill.orderId() != 0) {
+            rows.add(new Row(new RowKey(Table.ORDER_FILLS, accountId, 0, fill.orderId(), fill.sequence()), 0, message));
+        }
+    }
+
+    private void addBalanceRow(int accountId, DirectBuffer message) {
+        Messages.wrapDecoder(balance, message, 0);
+        noteOwnEvent(accountId, balance.amount(), balance.cash());
+        addLedgerRow(
+                accountId,
+                balance.marketId(),
+                LedgerKind.valueOf(balance.reason().name()),
+                balance.sequence(),
+                balance.amount(),
+                balance.cash());
+    }
+
+    private void noteOwnEvent(int accountId, long amount, long cash) {
+        if (accountId < systemCash.length) {
+            addCollectedCash(accountId, cash - amount);
+            systemCash[accountId] = cash;
+        }
+    }
+
+    /** The two system accounts take the other side of fees, penalties and insurance without events of their own. */
+    private void addCollectedCash(int accountId, long cash) {
+        if (cash != systemCash[accountId]) {
+            addLedgerRow(accountId, 0, LedgerKind.COLLECTED, 0, cash - systemCash[accountId], cash);
+            systemCash[accountId] = cash;
+        }
+    }
+
+    private void addLedgerRow(int accountId, int marketId, LedgerKind kind, long sequence, long amount, long cash) {
+        DirectBuffer message = RowMessages.encodeMessage(
+                new LedgerRowEncoder(),
+                row -> row.sequence(sequence)
+                        .marketId(marketId)
+                        .kind(kind)
+                        .amount(amount)
+                        .cash(cash)
+                        .timeMs(timeMs));
+        rows.addAll(
+                CashClass.listClasses(kind).getFirst().createRows(accountId, marketId, timeMs, takeOrdinal(), message));
+    }
+
+    private void addTradeRows(int marketId, DirectBuffer message) {
+        Messages.wrapDecoder(trade, message, 0);
+        addMarketRow(
+                Table.TRADES,
+                marketId,
+                RowMessages.encodeMessage(lastTrade, row -> row.putTrade(message, 0, message.capacity())));
+        if (!Objects.equals(lastTradeTimesMs.put(marketId, timeMs), timeMs)) {
+            rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, marketId, trade.sequence(), 0), timeMs));
+        }
+        if (trade.kind() != FillKind.DELEVERAGE) {
+            minuteCandles.merge(createCandleKey(1, marketId, timeMs), Candle.ofTrade(trade), Candle::mergeCandle);
+        }
+    }
+
+    private void addCandleRows() {
+        Map<RowKey, Candle> candles = new HashMap<>();
+        minuteCandles.forEach((key, candle) -> RowMessages.CANDLE_MINUTES.forEach(minutes ->
+                candles.merge(createCandleKey(minutes, key.partition(), key.major()), candle, Candle::mergeCandle)));
+        minuteCandles.clear();
+        try (IndexView view = store.openView()) {
+            candles.forEach((key, added) -> {
+                Candle total = view.findRow(key)
+                        .map(row -> Candle.decodeRow(row.bytes(), 0).mergeCandle(added))
+                        .orElse(added);
+                rows.add(new Row(key, 0, RowMessages.encodeCandle(total, key.major())));
+            });
+        }
+    }
+
+    private static RowKey createCandleKey(int minutes, int marketId, long tradeTimeMs) {
+        return new RowKey(Table.CANDLES, minutes, marketId, Candle.computeStartTimeMs(tradeTimeMs, minutes), 0);
+    }
+
+    private void addMarketRow(Table table, int marketId, DirectBuffer message) {
+        rows.add(new Row(new RowKey(table, RowKey.PUBLIC, marketId, timeMs, takeOrdinal()), 0, message));
+    }
+
+    private long takeOrdinal() {
+        nextOrdinal += ORDINAL_STEP;
+        return nextOrdinal - ORDINAL_STEP;
+    }
+}

@@ -1,0 +1,64 @@
+package com.lucerna.exchange.archive.history;
+
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
+import com.lucerna.exchange.checkpoint.CanonicalReader;
+import com.lucerna.exchange.checkpoint.CanonicalWriter;
+import com.lucerna.exchange.config.UserInputException;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The last entry whose outputs are in the index. It is written with the rows of that entry.
+ *
+ * @param hashPrefix the output hash after it, which identifies the history that was indexed
+ * @param nextOrdinal the next ordinal of {@code timeMs}
+ * @param lastOrderTimeMs the time at which {@code lastOrderId} was placed
+ * @param expiryTimeMs the latest time up to which any retention setting has allowed the deletion of rows
+ */
+record IndexProgress(
+        long position,
+        long timeMs,
+        long hashPrefix,
+        long nextOrdinal,
+        long lastOrderId,
+        long lastOrderTimeMs,
+        long expiryTimeMs) {
+    static final IndexProgress EMPTY = new IndexProgress(0, 0, 0, 0, 0, 0, 0);
+
+    private static final int FORMAT_VERSION = 1;
+    private static final RowKey KEY = new RowKey(Table.PROGRESS, 0, 0, 0, 0);
+
+    static IndexProgress readProgress(IndexView view) {
+        return view.findRow(KEY).map(IndexProgress::decodeRow).orElse(EMPTY);
+    }
+
+    private static IndexProgress decodeRow(Row row) {
+        if (row.number() != FORMAT_VERSION) {
+            throw new UserInputException(
+                    "the index has formatVersion=" + row.number() + "; this release reads " + FORMAT_VERSION);
+        }
+        byte[] bytes = new byte[row.bytes().capacity()];
+        row.bytes().getBytes(0, bytes);
+        var reader = new CanonicalReader(bytes);
+        return new IndexProgress(
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong());
+    }
+
+    Row encodeRow() {
+        var writer = new CanonicalWriter()
+                .writeLong(position)
+                .writeLong(timeMs)
+                .writeLong(hashPrefix)
+                .writeLong(nextOrdinal);
+        writer.writeLong(lastOrderId).writeLong(lastOrderTimeMs).writeLong(expiryTimeMs);
+        return new Row(KEY, FORMAT_VERSION, new UnsafeBuffer(writer.toBytes()));
+    }
+}

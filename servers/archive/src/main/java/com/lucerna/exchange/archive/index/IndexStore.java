@@ -1,0 +1,115 @@
+package com.lucerna.exchange.archive.index;
+
+import com.lucerna.exchange.config.UserInputException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.TtlDB;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The index in RocksDB. It has no write-ahead log: a crash loses the latest whole batches, which the indexer derives
+ * again. Thread-safe.
+ */
+public final class IndexStore implements AutoCloseable {
+    public static final int MAX_ROW_BYTES = 16 << 10;
+
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int BACKGROUND_JOB_COUNT = 4;
+    private static final int MEMTABLE_COUNT = 4;
+
+    /** Spreads the writeback of new files, which would otherwise delay other users of the disk. */
+    private static final int BYTES_PER_SYNC = 256 << 10;
+
+    private final LRUCache cache;
+    private final Options options;
+    private final WriteOptions writeOptions;
+    private final TtlDB database;
+    private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(RowKey.ENCODED_BYTES);
+    private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(Long.BYTES + MAX_ROW_BYTES);
+
+    /** Opens or creates the store. Compactions delete the rows written over {@code retentionDays} ago, unless it is 0. */
+    public IndexStore(Path directory, int retentionDays) {
+        RocksDB.loadLibrary();
+        int retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
+        cache = new LRUCache(CACHE_BYTES);
+        writeOptions = new WriteOptions().setDisableWAL(true);
+        options = new Options()
+                .setCreateIfMissing(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(cache)
+                        .setBlockSize(BLOCK_BYTES)
+                        .setCacheIndexAndFilterBlocks(true))
+                .setMaxOpenFiles(4096)
+                .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+                .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+                .setBytesPerSync(BYTES_PER_SYNC)
+                .setPeriodicCompactionSeconds(retentionSeconds / 4)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2);
+        try {
+            database = TtlDB.open(options, directory.toString(), retentionSeconds, false);
+        } catch (RocksDBException e) {
+            throw new UserInputException(
+                    "cannot open the index; delete directory=" + directory + " to rebuild it: " + e.getMessage(), e);
+        }
+    }
+
+    /** Sorts {@code rows}, which speeds up their insertion, and writes them atomically. Of equal keys the last wins. */
+    public synchronized void writeRows(List<Row> rows) {
+        rows.sort((left, right) -> left.key().compareTo(right.key()));
+        try (var batch = new WriteBatch()) {
+            for (int index = 0; index < rows.size(); index++) {
+                Row row = rows.get(index);
+                if (index + 1 == rows.size()
+                        || row.key().compareTo(rows.get(index + 1).key()) != 0) {
+                    row.bytes()
+                            .getBytes(
+                                    0,
+                                    valueBuffer.clear().putLong(row.number()),
+                                    row.bytes().capacity());
+                    batch.put(row.key().putKey(keyBuffer.clear()).flip(), valueBuffer.flip());
+                }
+            }
+            database.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            throw createFailure(e);
+        }
+    }
+
+    public void deleteAllRows() {
+        try (var batch = new WriteBatch()) {
+            batch.deleteRange(new byte[] {0}, new byte[] {-1});
+            database.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            throw createFailure(e);
+        }
+    }
+
+    /** Returns the rows as of now. */
+    public IndexView openView() {
+        return new IndexView(database);
+    }
+
+    static IllegalStateException createFailure(RocksDBException cause) {
+        return new IllegalStateException("the history index failed: " + cause.getMessage(), cause);
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(database, options, writeOptions, cache);
+    }
+}

@@ -1,0 +1,76 @@
+package com.lucerna.exchange.archive.replay;
+
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.LogCursor;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.state.BacklogPrefetcher;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.operator.state.StateMachine;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** An engine that executes the archived entries one at a time, and checks their output hashes. Not thread-safe. */
+public final class ArchiveReplay implements AutoCloseable {
+    private final StateMachine machine;
+    private final OutputChain chain;
+    private final LogCursor cursor;
+    private final BacklogPrefetcher prefetcher = new BacklogPrefetcher();
+    private final IntFunction<@Nullable LogEntry> entryByDistance;
+
+    /** Takes ownership of {@code start}'s engine. */
+    public ArchiveReplay(ArchivedLog log, RestoredEpoch start) {
+        machine = new StateMachine(start.cluster().copyState(), start.engine());
+        chain = new OutputChain(start.cluster().getOutputHash());
+        cursor = new LogCursor(log);
+        entryByDistance = distance -> cursor.peekEntry(getState().getPosition() + 1 + distance);
+    }
+
+    /**
+     * Executes the next entry and returns it, or null if the archive does not hold it.
+     *
+     * @throws IllegalStateException if the result is not the one that the operators verified
+     */
+    public @Nullable LogEntry executeNextEntry(OutputBuffer outputs) {
+        long position = getState().getPosition() + 1;
+        if (cursor.readEntry(position) == null) {
+            return null;
+        }
+        prefetcher.prefetchEntries(getEngine(), entryByDistance);
+        LogEntry entry = Objects.requireNonNull(cursor.peekEntry(position));
+        int offset = outputs.getLength();
+        if (!machine.applyEntry(entry, outputs)) {
+            throw new IllegalStateException(
+                    "the entry at position=" + position + " does not continue the state " + getState());
+        }
+        chain.appendOutputs(position, getState().getTimeMs(), outputs.getArray(), offset, outputs.getLength() - offset);
+        if (entry.getExpectedHashPrefix() != LogEntry.NO_EXPECTED_HASH
+                && entry.getExpectedHashPrefix() != chain.getHashPrefix()) {
+            throw new IllegalStateException(
+                    "the output hash at position=" + position + " differs from the one that the operators verified");
+        }
+        return entry;
+    }
+
+    public ClusterState getState() {
+        return machine.getState();
+    }
+
+    public Engine getEngine() {
+        return machine.getEngine();
+    }
+
+    public OutputChain getChain() {
+        return chain;
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+        machine.close();
+    }
+}

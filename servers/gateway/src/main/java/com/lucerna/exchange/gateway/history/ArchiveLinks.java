@@ -1,0 +1,160 @@
+package com.lucerna.exchange.gateway.history;
+
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.sbe.ArchiveQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
+import com.lucerna.exchange.protocol.sbe.HistoryRefusedEncoder;
+import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** A shard's links to the archives, opened on demand. A read goes to each archive in turn until one answers it. */
+public final class ArchiveLinks implements LinkListener {
+    private static final long REPLY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Receives the reply message of a read. */
+    public interface ReplyHandler {
+        void onReply(long queryId, long position, DirectBuffer buffer, int offset, int length);
+    }
+
+    /** A {@code HistoryQuery} whose answer must cover the log up to {@code minPosition} and {@code minTimeMs}. */
+    public record Query(long queryId, int accountId, long minPosition, long minTimeMs, DirectBuffer message) {}
+
+    private record Attempt(Query query, int archiveIndex, int attemptCount, Link link, long startNs) {}
+
+    private final List<InetSocketAddress> addresses;
+    private final Network network;
+    private final NanoClock clock;
+    private final ReplyHandler handler;
+    private final Map<Integer, Link> linksByArchiveIndex = new HashMap<>();
+    private final LinkedHashMap<Long, Attempt> attempts = new LinkedHashMap<>();
+    private final MessageWriter writer = new MessageWriter();
+    private final ArchiveQueryEncoder queryEncoder = new ArchiveQueryEncoder();
+    private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
+    private final Frame frame = new Frame();
+    private int preferredIndex;
+    private long lastReplyNs;
+
+    public ArchiveLinks(List<InetSocketAddress> addresses, Network network, NanoClock clock, ReplyHandler handler) {
+        this.addresses = addresses;
+        this.network = network;
+        this.clock = clock;
+        this.handler = handler;
+    }
+
+    public void sendQuery(Query query) {
+        startAttempt(query, preferredIndex, 1);
+    }
+
+    public void pollTimers(long nowNs) {
+        while (!attempts.isEmpty() && nowNs - attempts.firstEntry().getValue().startNs() > REPLY_TIMEOUT_NS) {
+            Attempt expired = attempts.firstEntry().getValue();
+            if (nowNs - lastReplyNs > REPLY_TIMEOUT_NS) {
+                expired.link().close();
+            }
+            retryAttempt(expired);
+        }
+    }
+
+    private void startAttempt(Query query, int archiveIndex, int attemptCount) {
+        if (attemptCount > addresses.size()) {
+            var refusal = writer.begin(new HistoryRefusedEncoder())
+                    .reason(
+                            addresses.isEmpty()
+                                    ? HistoryRefusalReason.NO_ARCHIVE
+                                    : HistoryRefusalReason.ARCHIVE_UNAVAILABLE);
+            handler.onReply(
+                    query.queryId(),
+                    query.minPosition(),
+                    writer.getBuffer(),
+                    0,
+                    MessageWriter.getMessageLength(refusal));
+            return;
+        }
+        Link link = linksByArchiveIndex.computeIfAbsent(
+                archiveIndex, index -> network.connect(addresses.get(index), LinkKind.INTERNAL, this));
+        attempts.put(query.queryId(), new Attempt(query, archiveIndex, attemptCount, link, clock.nanoTime()));
+        if (link.isOpen()) {
+            writeQuery(link, query);
+        }
+    }
+
+    private void retryAttempt(Attempt failed) {
+        attempts.remove(failed.query().queryId());
+        startAttempt(failed.query(), (failed.archiveIndex() + 1) % addresses.size(), failed.attemptCount() + 1);
+    }
+
+    private void writeQuery(Link link, Query query) {
+        writer.begin(queryEncoder)
+                .readId(query.queryId())
+                .accountId(query.accountId())
+                .minPosition(query.minPosition())
+                .minTimeMs(query.minTimeMs())
+                .putQuery(query.message(), 0, query.message().capacity());
+        link.send(writer.getBuffer(), 0, MessageWriter.getMessageLength(queryEncoder));
+        link.flush();
+    }
+
+    private List<Attempt> listAttempts(Link link) {
+        return attempts.values().stream()
+                .filter(attempt -> attempt.link().equals(link))
+                .toList();
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        if (link.getPeer().role() == PeerIdentity.Role.ARCHIVE) {
+            listAttempts(link).forEach(attempt -> writeQuery(link, attempt.query()));
+        } else {
+            link.close();
+        }
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+        int replyLength;
+        try {
+            frame.wrap(buffer, offset, length).decode(replyDecoder);
+            replyLength = frame.getDataLength(Integer.BYTES);
+        } catch (MalformedFrameException _) {
+            link.close();
+            return;
+        }
+        lastReplyNs = clock.nanoTime();
+        Attempt attempt = attempts.get(replyDecoder.readId());
+        if (attempt == null || !attempt.link().equals(link)) {
+            return;
+        }
+        if (replyLength == 0) {
+            retryAttempt(attempt);
+        } else {
+            attempts.remove(replyDecoder.readId());
+            preferredIndex = attempt.archiveIndex();
+            handler.onReply(
+                    replyDecoder.readId(),
+                    replyDecoder.position(),
+                    buffer,
+                    frame.getDataOffset(Integer.BYTES),
+                    replyLength);
+        }
+    }
+
+    @Override
+    public void onClose(Link link, String reason) {
+        linksByArchiveIndex.values().remove(link);
+        listAttempts(link).forEach(this::retryAttempt);
+    }
+}

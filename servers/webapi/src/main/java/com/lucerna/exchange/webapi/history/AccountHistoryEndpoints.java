@@ -1,0 +1,184 @@
+package com.lucerna.exchange.webapi.history;
+
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.history.AccountEvent;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.client.history.LedgerEntry;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.webapi.account.OrderFormat;
+import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.Market;
+import com.lucerna.exchange.webapi.market.MarketCatalog;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Lists an account's past orders, fills and changes of cash. */
+public final class AccountHistoryEndpoints {
+    private static final Map<LedgerKind, String> INCOME_TYPES = Map.of(
+            LedgerKind.DEPOSIT, "TRANSFER",
+            LedgerKind.WITHDRAWAL, "TRANSFER",
+            LedgerKind.REALIZED_PNL, "REALIZED_PNL",
+            LedgerKind.FEE, "COMMISSION",
+            LedgerKind.FUNDING, "FUNDING_FEE",
+            LedgerKind.LIQUIDATION_PENALTY, "INSURANCE_CLEAR",
+            LedgerKind.INSURANCE, "INSURANCE_CLEAR",
+            LedgerKind.HAIRCUT, "INSURANCE_CLEAR",
+            LedgerKind.COLLECTED, "INTERNAL_TRANSFER");
+    private static final Map<String, Set<LedgerKind>> KINDS_BY_INCOME_TYPE = INCOME_TYPES.entrySet().stream()
+            .collect(Collectors.groupingBy(
+                    Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toSet())));
+
+    private final MarketCatalog catalog;
+    private final String quoteAsset;
+
+    public AccountHistoryEndpoints(MarketCatalog catalog, String quoteAsset) {
+        this.catalog = catalog;
+        this.quoteAsset = quoteAsset;
+    }
+
+    /** Returns the signed calls by route. */
+    public Map<String, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>>> getRoutes() {
+        return Map.of(
+                "GET /fapi/v1/allOrders", this::listOrders,
+                "GET /fapi/v1/userTrades", this::listFills,
+                "GET /fapi/v1/forceOrders", this::listForcedFills,
+                "GET /fapi/v1/income", this::listIncome);
+    }
+
+    private CompletableFuture<JsonNode> listOrders(WebAccount account, Parameters parameters) {
+        return listRows(
+                account,
+                parameters,
+                HistoryCall.Listing.createMarketListing(
+                        HistoryQuery.ORDERS,
+                        "orderId",
+                        500,
+                        OrderState::createTimeMs,
+                        OrderState::marketId,
+                        OrderFormat::formatOrder));
+    }
+
+    private CompletableFuture<JsonNode> listFills(WebAccount account, Parameters parameters) {
+        return listRows(
+                account,
+                parameters,
+                HistoryCall.Listing.createMarketListing(
+                        HistoryQuery.FILLS.withOrderId(parameters.getLong("orderId", 0)),
+                        "fromId",
+                        500,
+                        AccountEvent.Fill::timeMs,
+                        AccountEvent.Fill::marketId,
+                        this::formatFill));
+    }
+
+    private CompletableFuture<JsonNode> listForcedFills(WebAccount account, Parameters parameters) {
+        HistoryQuery<AccountEvent.Fill> query = HistoryQuery.FILLS.withFillKinds(parameters.getChoice(
+                "autoCloseType",
+                "ALL",
+                Map.of(
+                        "ALL",
+                        Set.of(FillKind.LIQUIDATION, FillKind.DELEVERAGE),
+                        "LIQUIDATION",
+                        Set.of(FillKind.LIQUIDATION),
+                        "ADL",
+                        Set.of(FillKind.DELEVERAGE))));
+        return listRows(
+                account,
+                parameters,
+                HistoryCall.Listing.createMarketListing(
+                        query,
+                        "",
+                        50,
+                        AccountEvent.Fill::timeMs,
+                        AccountEvent.Fill::marketId,
+                        AccountHistoryEndpoints::formatForcedFill));
+    }
+
+    private CompletableFuture<JsonNode> listIncome(WebAccount account, Parameters parameters) {
+        Set<LedgerKind> kinds = parameters.has("incomeType")
+                ? parameters.getChoice("incomeType", "", KINDS_BY_INCOME_TYPE)
+                : INCOME_TYPES.keySet();
+        return listRows(
+                account,
+                parameters,
+                new HistoryCall.Listing<>(
+                        HistoryQuery.LEDGER.withLedgerKinds(kinds),
+                        "",
+                        100,
+                        LedgerEntry::timeMs,
+                        LedgerEntry::marketId,
+                        this::formatIncome));
+    }
+
+    private <T> CompletableFuture<JsonNode> listRows(
+            WebAccount account, Parameters parameters, HistoryCall.Listing<T> listing) {
+        return account.limitLists(() -> new HistoryCall(account.session, catalog, parameters).listRows(listing));
+    }
+
+    private ObjectNode formatFill(AccountEvent.Fill fill, Market market) {
+        return Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put("id", fill.tradeId())
+                .put("orderId", fill.orderId())
+                .put("side", fill.side().name())
+                .put("price", market.formatPrice(fill.priceTicks()))
+                .put("qty", market.formatQuantity(fill.lots()))
+                .put("quoteQty", Json.formatCash(market.computeNotional(fill.priceTicks(), fill.lots())))
+                .put("realizedPnl", Json.formatCash(fill.realizedPnl()))
+                .put("commission", Json.formatCash(fill.fee()))
+                .put("commissionAsset", quoteAsset)
+                .put("marginAsset", quoteAsset)
+                .put("time", fill.timeMs())
+                .put("positionSide", "BOTH")
+                .put("buyer", fill.side() == Side.BUY)
+                .put("maker", fill.kind() == FillKind.MAKER);
+    }
+
+    /** A forced fill has no order, so each appears as a filled one with the id 0. */
+    private static ObjectNode formatForcedFill(AccountEvent.Fill fill, Market market) {
+        String price = market.formatPrice(fill.priceTicks());
+        String quantity = market.formatQuantity(fill.lots());
+        return Json.createObject()
+                .put("orderId", fill.orderId())
+                .put("symbol", market.getSymbol())
+                .put("status", "FILLED")
+                .put(
+                        "clientOrderId",
+                        fill.kind() == FillKind.DELEVERAGE ? "adl_autoclose" : "autoclose-" + fill.tradeId())
+                .put("price", price)
+                .put("avgPrice", price)
+                .put("origQty", quantity)
+                .put("executedQty", quantity)
+                .put("cumQuote", Json.formatCash(market.computeNotional(fill.priceTicks(), fill.lots())))
+                .put("timeInForce", "IOC")
+                .put("type", "LIMIT")
+                .put("origType", "LIMIT")
+                .put("reduceOnly", true)
+                .put("side", fill.side().name())
+                .put("positionSide", "BOTH")
+                .put("time", fill.timeMs())
+                .put("updateTime", fill.timeMs());
+    }
+
+    private ObjectNode formatIncome(LedgerEntry entry, Map<Integer, Market> markets) {
+        Market market = markets.get(entry.marketId());
+        return Json.createObject()
+                .put("symbol", market == null ? "" : market.getSymbol())
+                .put("incomeType", INCOME_TYPES.get(entry.kind()))
+                .put("income", Json.formatCash(entry.amount()))
+                .put("asset", quoteAsset)
+                .put("info", entry.kind().name())
+                .put("time", entry.timeMs())
+                .put("tranId", entry.sequence())
+                .put("tradeId", entry.tradeId() == 0 ? "" : Long.toString(entry.tradeId()));
+    }
+}

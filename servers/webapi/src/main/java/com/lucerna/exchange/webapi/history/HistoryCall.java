@@ -1,0 +1,74 @@
+package com.lucerna.exchange.webapi.history;
+
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.Market;
+import com.lucerna.exchange.webapi.market.MarketCatalog;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import tools.jackson.databind.JsonNode;
+
+/** One call for a list of past rows. */
+record HistoryCall(AsyncSession session, MarketCatalog catalog, Parameters parameters) {
+    /**
+     * What a call lists.
+     *
+     * @param firstIdName the parameter that gives the lowest id, or an empty text
+     */
+    record Listing<T>(
+            HistoryQuery<T> query,
+            String firstIdName,
+            int defaultLimit,
+            ToLongFunction<T> timeGetter,
+            ToIntFunction<T> marketGetter,
+            BiFunction<T, Map<Integer, Market>, JsonNode> formatter) {
+        /** Creates a listing of rows that each have a market. */
+        static <T> Listing<T> createMarketListing(
+                HistoryQuery<T> query,
+                String firstIdName,
+                int defaultLimit,
+                ToLongFunction<T> timeGetter,
+                ToIntFunction<T> marketGetter,
+                BiFunction<T, Market, JsonNode> formatter) {
+            return new Listing<>(
+                    query,
+                    firstIdName,
+                    defaultLimit,
+                    timeGetter,
+                    marketGetter,
+                    (row, markets) ->
+                            formatter.apply(row, Objects.requireNonNull(markets.get(marketGetter.applyAsInt(row)))));
+        }
+    }
+
+    private static final int MAX_LIMIT = 1500;
+
+    /** The list may be long, so it is formatted on another thread. */
+    <T> CompletableFuture<JsonNode> listRows(Listing<T> listing) {
+        long firstId = parameters.getLong(listing.firstIdName(), 0);
+        HistoryQuery<T> query = listing.query()
+                .withFirstId(firstId)
+                .withPeriod(parameters.getLong("startTime", 0), parameters.getLong("endTime", Long.MAX_VALUE));
+        var window = new HistoryWindow<>(
+                session,
+                listing.timeGetter(),
+                parameters.getLimit(listing.defaultLimit(), MAX_LIMIT),
+                parameters.has("startTime") || parameters.has(listing.firstIdName()));
+        CompletableFuture<Integer> marketId = parameters.has("symbol")
+                ? catalog.resolveMarket(parameters.getText("symbol")).thenApply(Market::getId)
+                : CompletableFuture.completedFuture(0);
+        return marketId.thenCompose(id -> window.readRows(query.withMarket(id)))
+                .thenCompose(rows -> catalog.loadMarkets(rows.stream().mapToInt(listing.marketGetter()))
+                        .thenCompose(_ -> {
+                            Map<Integer, Market> markets = catalog.getMarketsById();
+                            return CompletableFuture.supplyAsync(() -> Json.writeArray(
+                                    rows.stream().map(row -> listing.formatter().apply(row, markets))));
+                        }));
+    }
+}

@@ -1,0 +1,156 @@
+package com.lucerna.exchange.webapi.history;
+
+import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.client.history.FundingRate;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.client.history.PublicTrade;
+import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Json;
+import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.market.Market;
+import com.lucerna.exchange.webapi.market.PublicData;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Lists past trades, funding rates and candles. */
+public final class MarketHistoryEndpoints {
+    private static final int PPB_SCALE = 9;
+    private static final List<String> INTERVALS =
+            List.of("1m 3m 5m 15m 30m 1h 2h 4h 6h 8h 12h 1d 3d 1w".split(" ", -1));
+    private static final Map<Character, Integer> MINUTES_BY_UNIT = Map.of('m', 1, 'h', 60, 'd', 1440, 'w', 10_080);
+
+    private final PublicData data;
+
+    public MarketHistoryEndpoints(PublicData data) {
+        this.data = data;
+    }
+
+    /** Returns the public calls by route. */
+    public Map<String, Function<Parameters, CompletableFuture<JsonNode>>> getRoutes() {
+        return Map.of(
+                "GET /fapi/v1/trades", parameters -> listTrades(parameters, MarketHistoryEndpoints::formatTrade),
+                "GET /fapi/v1/historicalTrades",
+                        parameters -> listTrades(parameters, MarketHistoryEndpoints::formatTrade),
+                "GET /fapi/v1/aggTrades",
+                        parameters -> listTrades(parameters, MarketHistoryEndpoints::formatAggregateTrade),
+                "GET /fapi/v1/fundingRate", this::listFundingRates,
+                "GET /fapi/v1/klines", this::listCandles);
+    }
+
+    private CompletableFuture<JsonNode> listTrades(
+            Parameters parameters, BiFunction<PublicTrade, Market, JsonNode> formatter) {
+        return data.getCatalog()
+                .resolveMarket(parameters.getText("symbol"))
+                .thenCompose(_ -> listRows(
+                        parameters,
+                        HistoryCall.Listing.createMarketListing(
+                                HistoryQuery.TRADES,
+                                "fromId",
+                                500,
+                                PublicTrade::timeMs,
+                                PublicTrade::marketId,
+                                formatter)));
+    }
+
+    private CompletableFuture<JsonNode> listFundingRates(Parameters parameters) {
+        return listRows(
+                parameters,
+                HistoryCall.Listing.createMarketListing(
+                        HistoryQuery.FUNDING_RATES,
+                        "",
+                        100,
+                        FundingRate::timeMs,
+                        FundingRate::marketId,
+                        MarketHistoryEndpoints::formatFundingRate));
+    }
+
+    private CompletableFuture<JsonNode> listCandles(Parameters parameters) {
+        String interval = parameters.getText("interval");
+        if (!INTERVALS.contains(interval)) {
+            throw new ApiException(ApiException.BAD_PARAMETER, "interval=" + interval + " is not one of " + INTERVALS);
+        }
+        int unitIndex = interval.length() - 1;
+        int minutes = Integer.parseInt(interval, 0, unitIndex, 10)
+                * Objects.requireNonNull(MINUTES_BY_UNIT.get(interval.charAt(unitIndex)));
+        return data.getCatalog()
+                .resolveMarket(parameters.getText("symbol"))
+                .thenCompose(market -> listRows(
+                        parameters,
+                        HistoryCall.Listing.createMarketListing(
+                                HistoryQuery.createCandleQuery(market.getId(), minutes),
+                                "",
+                                500,
+                                Candle::startTimeMs,
+                                _ -> market.getId(),
+                                (candle, _) -> formatCandle(candle, minutes, market))));
+    }
+
+    private <T> CompletableFuture<JsonNode> listRows(Parameters parameters, HistoryCall.Listing<T> listing) {
+        return new HistoryCall(data.getSession(), data.getCatalog(), parameters).listRows(listing);
+    }
+
+    private static ObjectNode formatTrade(PublicTrade trade, Market market) {
+        return Json.createObject()
+                .put("id", trade.tradeId())
+                .put("price", market.formatPrice(trade.priceTicks()))
+                .put("qty", market.formatQuantity(trade.lots()))
+                .put("quoteQty", formatTurnover(trade.priceTicks() * trade.lots(), market))
+                .put("time", trade.timeMs())
+                .put("isBuyerMaker", trade.takerSide() == Side.SELL);
+    }
+
+    private static ObjectNode formatAggregateTrade(PublicTrade trade, Market market) {
+        return Json.createObject()
+                .put("a", trade.tradeId())
+                .put("p", market.formatPrice(trade.priceTicks()))
+                .put("q", market.formatQuantity(trade.lots()))
+                .put("f", trade.tradeId())
+                .put("l", trade.tradeId())
+                .put("T", trade.timeMs())
+                .put("m", trade.takerSide() == Side.SELL);
+    }
+
+    /** {@code markPrice} is the price that the payments were computed from, which is the index. */
+    private static ObjectNode formatFundingRate(FundingRate rate, Market market) {
+        return Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put(
+                        "fundingRate",
+                        BigDecimal.valueOf(rate.ratePpb(), PPB_SCALE).toPlainString())
+                .put("fundingTime", rate.timeMs())
+                .put("markPrice", market.formatPrice(rate.indexPriceTicks()));
+    }
+
+    private static JsonNode formatCandle(Candle candle, int minutes, Market market) {
+        return Json.createArray(Stream.empty())
+                .add(candle.startTimeMs())
+                .add(market.formatPrice(candle.openTicks()))
+                .add(market.formatPrice(candle.highTicks()))
+                .add(market.formatPrice(candle.lowTicks()))
+                .add(market.formatPrice(candle.closeTicks()))
+                .add(market.formatQuantity(candle.lots()))
+                .add(candle.startTimeMs() + TimeUnit.MINUTES.toMillis(minutes) - 1)
+                .add(formatTurnover(candle.tickLots(), market))
+                .add(candle.tradeCount())
+                .add(market.formatQuantity(candle.takerBuyLots()))
+                .add(formatTurnover(candle.takerBuyTickLots(), market))
+                .add("0");
+    }
+
+    private static String formatTurnover(long tickLots, Market market) {
+        return Decimals.toCashAmount(market.computeNotional(1, 1))
+                .multiply(BigDecimal.valueOf(tickLots))
+                .toPlainString();
+    }
+}

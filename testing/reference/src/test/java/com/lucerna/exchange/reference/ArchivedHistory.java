@@ -1,0 +1,208 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.archive.history.HistoryIndexer;
+import com.lucerna.exchange.archive.history.HistoryReader;
+import com.lucerna.exchange.archive.index.IndexStore;
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.archive.replay.StartState;
+import com.lucerna.exchange.client.history.AccountEvent;
+import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.state.ClusterChunk;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.OutputRecord;
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
+import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.Queries;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import com.lucerna.exchange.reference.model.ReferenceEngine;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A random history that is executed once, and then archived and indexed in any order that a test chooses. */
+final class ArchivedHistory implements AutoCloseable {
+    private final List<LogEntry> entries = new ArrayList<>();
+    private final List<Long> statePositions = new ArrayList<>();
+    private final Map<Integer, List<AccountEvent>> eventsByAccount = new TreeMap<>();
+    private final ReferenceEngine reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+    private final ArchivedLog log;
+    private final LogWriter writer;
+    final IndexStore store;
+    private HistoryIndexer indexer;
+    private long timeNs;
+    long expiryTimeMs;
+
+    ArchivedHistory(Path directory, long seed, int batchCount) throws IOException {
+        var recorder = (BatchExecutor) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {BatchExecutor.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "executeBatch" -> recordBatch((long) arguments[1], (byte[]) arguments[2]);
+                    case "setRulesVersion" -> null;
+                    default -> method.invoke(reference, arguments);
+                });
+        new RandomHistory(seed, recorder, new HashSet<>()).runBatches(batchCount);
+        log = new ArchivedLog(Files.createDirectories(directory.resolve("log-" + seed)));
+        writer = new LogWriter(log, 20_000, Runnable::run);
+        store = new IndexStore(directory.resolve("index"), 0);
+        indexer = createIndexer();
+    }
+
+    private byte[] recordBatch(long timeMs, byte[] inputs) {
+        long position = entries.size() + 1L;
+        long logTimeMs =
+                entries.isEmpty() ? timeMs : Math.max(timeMs, entries.getLast().getTimeMs());
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + inputs.length]);
+        LogEntry.putHeader(buffer, 0, EntryKind.BATCH, 1, position, logTimeMs);
+        buffer.putBytes(LogEntry.HEADER_BYTES, inputs);
+        entries.add(new LogEntry().wrap(buffer, 0, buffer.capacity()));
+        var outputs = new UnsafeBuffer(reference.executeBatch(position, logTimeMs, inputs));
+        for (int offset = 0; offset < outputs.capacity(); offset += OutputRecord.getRecordLength(outputs, offset)) {
+            if (OutputRecord.getRoute(outputs, offset) == OutputRecord.ROUTE_ACCOUNT) {
+                getEvents(OutputRecord.getKey(outputs, offset))
+                        .add(AccountEvent.decodeEvent(outputs, offset + OutputRecord.HEADER_BYTES));
+            }
+        }
+        return outputs.byteArray();
+    }
+
+    int getEntryCount() {
+        return entries.size();
+    }
+
+    long getTimeMs(int position) {
+        return entries.get(position - 1).getTimeMs();
+    }
+
+    /** Returns the accounts with events, and the two system accounts. */
+    Set<Integer> listAccountIds() {
+        Set<Integer> accountIds = new TreeSet<>(eventsByAccount.keySet());
+        accountIds.addAll(List.of(Limits.INSURANCE_ACCOUNT_ID, Limits.FEE_ACCOUNT_ID));
+        return accountIds;
+    }
+
+    /** Returns the events that the reference engine emitted. */
+    List<AccountEvent> getEvents(int accountId) {
+        return eventsByAccount.computeIfAbsent(accountId, _ -> new ArrayList<>());
+    }
+
+    long getCash(int accountId) {
+        return reference
+                .answerQuery(accountId, Queries.ACCOUNT)
+                .decodeAs(AccountReplyDecoder.class)
+                .cash();
+    }
+
+    /** Adds a state at {@code afterPosition} and the entries up to {@code lastPosition}, and indexes them. */
+    void archiveEntries(int afterPosition, int lastPosition) throws IOException {
+        statePositions.add((long) afterPosition);
+        for (LogEntry entry : entries.subList(afterPosition, lastPosition)) {
+            writer.appendEntry(entry);
+            timeNs += 20_000_000;
+            indexer.doWork();
+        }
+        waitUntilIndexed();
+    }
+
+    void restartIndexer() {
+        indexer.onClose();
+        indexer = createIndexer();
+        waitUntilIndexed();
+    }
+
+    private void waitUntilIndexed() {
+        indexer.requestPosition(log.getLastPosition());
+        for (int cycleCount = 0; indexer.getIndexedState().position() < log.getLastPosition(); cycleCount++) {
+            assertThat(indexer.findAlarm()).isEmpty();
+            assertThat(cycleCount).isLessThan(100);
+            indexer.doWork();
+        }
+    }
+
+    private HistoryIndexer createIndexer() {
+        return new HistoryIndexer(
+                log,
+                () -> statePositions.stream()
+                        .map(position -> new StartState(0, position, () -> Optional.of(createState(position))))
+                        .toList(),
+                store,
+                () -> expiryTimeMs,
+                Runnable::run,
+                () -> timeNs);
+    }
+
+    private RestoredEpoch createState(long position) {
+        var machine = new StateMachine(
+                ClusterState.createGenesis(1, RulesVersion.CURRENT),
+                Engines.createEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER, RulesVersion.CURRENT));
+        var chain = new OutputChain(new byte[OutputChain.HASH_BYTES]);
+        for (LogEntry entry : entries.subList(0, (int) position)) {
+            var outputs = new OutputBuffer(0);
+            machine.applyEntry(entry, outputs);
+            chain.appendOutputs(entry.getPosition(), entry.getTimeMs(), outputs.getArray(), 0, outputs.getLength());
+        }
+        return new RestoredEpoch(
+                new LogAddress(1, 0, 0), new ClusterChunk(machine.getState(), chain.copyHash()), machine.getEngine());
+    }
+
+    <T> HistoryPage<T> readPage(int accountId, HistoryQuery<T> query) {
+        HistoryQueryDecoder decoder =
+                Messages.wrapDecoder(new HistoryQueryDecoder(), new UnsafeBuffer(query.encodeMessage()), 0);
+        DirectBuffer reply = HistoryReader.executeQuery(store, decoder, accountId, expiryTimeMs);
+        assertThat(Messages.getTemplateId(reply, 0)).isEqualTo(HistoryReplyDecoder.TEMPLATE_ID);
+        return query.decodePage(reply, 0);
+    }
+
+    /** Reads pages of three rows, so that cursors fall everywhere. */
+    <T> List<T> readRows(int accountId, HistoryQuery<T> firstQuery) {
+        List<T> rows = new ArrayList<>();
+        for (HistoryQuery<T> query = firstQuery.withPageSize(3); query != null; ) {
+            HistoryPage<T> page = readPage(accountId, query);
+            rows.addAll(page.rows());
+            query = page.nextQuery();
+        }
+        return rows;
+    }
+
+    /** Checks that both directions give the same rows. */
+    <T> List<T> readBothWays(int accountId, HistoryQuery<T> query) {
+        List<T> rows = readRows(accountId, query);
+        assertThat(readRows(accountId, query.withNewestFirst())).isEqualTo(rows.reversed());
+        return rows;
+    }
+
+    @Override
+    public void close() throws IOException {
+        indexer.onClose();
+        store.close();
+        writer.close();
+    }
+}

@@ -1,0 +1,249 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.history.AccountEvent;
+import com.lucerna.exchange.client.history.AuditedTrade;
+import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.client.history.LedgerEntry;
+import com.lucerna.exchange.client.history.PublicTrade;
+import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares an archive's history with the reference engine's events and balances, on seeded random histories. */
+final class HistoryIndexTest {
+    private static final int BATCH_COUNT = 400;
+
+    @TempDir
+    Path directory;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seedCount", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesTheEventsAndTheCashAcrossARestartAndARebuild(long seed) throws IOException {
+        try (var history = new ArchivedHistory(directory, seed, BATCH_COUNT)) {
+            history.archiveEntries(0, 150);
+            history.restartIndexer();
+            history.archiveEntries(150, history.getEntryCount());
+            checkWholeHistory(history);
+            history.store.deleteAllRows();
+            history.restartIndexer();
+            checkWholeHistory(history);
+        }
+    }
+
+    @Test
+    void rebuildsAnIndexOfAnotherHistory() throws IOException {
+        try (var abandoned = new ArchivedHistory(directory, 1, BATCH_COUNT)) {
+            abandoned.archiveEntries(0, 200);
+        }
+        try (var history = new ArchivedHistory(directory, 2, BATCH_COUNT)) {
+            history.archiveEntries(0, history.getEntryCount());
+            checkWholeHistory(history);
+        }
+    }
+
+    @Test
+    void reportsALateStartAndAHoleAndReopensEachLedger() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(100, 200);
+            history.archiveEntries(300, history.getEntryCount());
+            List<HistoryPage.Gap> gaps =
+                    history.readPage(0, HistoryQuery.TRADES).gaps();
+            assertThat(gaps)
+                    .extracting(HistoryPage.Gap::toTimeMs)
+                    .containsExactly(history.getTimeMs(100), history.getTimeMs(300));
+            assertThat(gaps.getFirst().fromTimeMs()).isZero();
+            assertThat(gaps.getLast().fromTimeMs()).isBetween(history.getTimeMs(190), history.getTimeMs(200));
+            for (int accountId : history.listAccountIds()) {
+                checkLedger(history, accountId);
+                boolean isComplete =
+                        history.readRows(accountId, HistoryQuery.EVENTS).equals(history.getEvents(accountId));
+                assertThat(history.readPage(accountId, HistoryQuery.FILLS)
+                                .gaps()
+                                .isEmpty())
+                        .isEqualTo(isComplete && accountId > Limits.FEE_ACCOUNT_ID);
+                assertThat(history.readPage(
+                                        accountId,
+                                        HistoryQuery.FILLS.withPeriod(history.getTimeMs(300) + 1, Long.MAX_VALUE))
+                                .gaps())
+                        .isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void reportsExpiredRowsAsAGapAlsoAfterTheRetentionGrows() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            long expiryTimeMs = history.getTimeMs(200);
+            history.expiryTimeMs = expiryTimeMs;
+            history.archiveEntries(0, history.getEntryCount());
+            history.expiryTimeMs = 0;
+            HistoryPage<PublicTrade> page = history.readPage(0, HistoryQuery.TRADES);
+            assertThat(page.gaps()).containsExactly(new HistoryPage.Gap(0, expiryTimeMs - 1));
+            assertThat(page.rows()).isNotEmpty().allMatch(trade -> trade.timeMs() >= expiryTimeMs);
+        }
+    }
+
+    private static void checkWholeHistory(ArchivedHistory history) {
+        List<List<Long>> expectedParties = new ArrayList<>();
+        for (int accountId : history.listAccountIds()) {
+            assertThat(history.readRows(accountId, HistoryQuery.EVENTS)).isEqualTo(history.getEvents(accountId));
+            assertThat(history.readPage(accountId, HistoryQuery.LEDGER).gaps()).isEmpty();
+            List<AccountEvent.Fill> fills = selectEvents(history, accountId, AccountEvent.Fill.class);
+            checkFills(history, accountId, fills);
+            checkOrders(history, accountId);
+            checkLedger(history, accountId);
+            fills.forEach(
+                    fill -> expectedParties.add(List.of(fill.tradeId(), (long) accountId, fill.orderId(), fill.fee())));
+        }
+        List<AuditedTrade> trades = history.readBothWays(0, HistoryQuery.AUDITED_TRADES);
+        assertThat(trades.stream()
+                        .flatMap(each -> Stream.of(
+                                List.of(
+                                        each.trade().tradeId(),
+                                        (long) each.makerAccountId(),
+                                        each.trade().makerOrderId(),
+                                        each.makerFee()),
+                                List.of(
+                                        each.trade().tradeId(),
+                                        (long) each.takerAccountId(),
+                                        each.trade().takerOrderId(),
+                                        each.takerFee()))))
+                .containsExactlyInAnyOrderElementsOf(expectedParties);
+        assertThat(history.readBothWays(0, HistoryQuery.TRADES))
+                .isEqualTo(trades.stream().map(AuditedTrade::trade).toList());
+        for (int minutes : List.of(1, 5, 120, 10_080)) {
+            checkCandles(
+                    history,
+                    trades.stream()
+                            .map(AuditedTrade::trade)
+                            .filter(trade -> trade.marketId() == 1 && trade.kind() != FillKind.DELEVERAGE)
+                            .toList(),
+                    minutes);
+        }
+    }
+
+    private static void checkFills(ArchivedHistory history, int accountId, List<AccountEvent.Fill> fills) {
+        assertThat(history.readBothWays(accountId, HistoryQuery.FILLS)).isEqualTo(fills);
+        if (fills.isEmpty()) {
+            return;
+        }
+        AccountEvent.Fill middle = fills.get(fills.size() / 2);
+        Map<HistoryQuery<AccountEvent.Fill>, Predicate<AccountEvent.Fill>> filters = Map.of(
+                HistoryQuery.FILLS.withMarket(middle.marketId()).withFirstId(middle.tradeId()),
+                        fill -> fill.marketId() == middle.marketId() && fill.tradeId() >= middle.tradeId(),
+                HistoryQuery.FILLS.withPeriod(middle.timeMs(), middle.timeMs()),
+                        fill -> fill.timeMs() == middle.timeMs(),
+                HistoryQuery.FILLS.withOrderId(middle.orderId()),
+                        fill -> middle.orderId() == 0 || fill.orderId() == middle.orderId(),
+                HistoryQuery.FILLS.withFillKinds(Set.of(FillKind.LIQUIDATION, FillKind.MAKER)),
+                        fill -> fill.kind() == FillKind.LIQUIDATION || fill.kind() == FillKind.MAKER);
+        filters.forEach((query, filter) -> assertThat(history.readBothWays(accountId, query))
+                .isEqualTo(fills.stream().filter(filter).toList()));
+    }
+
+    private static void checkOrders(ArchivedHistory history, int accountId) {
+        Map<Long, AccountEvent.OrderUpdate> lastUpdates = new TreeMap<>();
+        selectEvents(history, accountId, AccountEvent.OrderUpdate.class)
+                .forEach(update -> lastUpdates.put(update.orderId(), update));
+        List<OrderState> orders = history.readBothWays(accountId, HistoryQuery.ORDERS);
+        assertThat(orders.stream()
+                        .map(order -> tuple(
+                                order.orderId(),
+                                order.clientOrderId(),
+                                order.status(),
+                                order.priceTicks(),
+                                order.filledLots())))
+                .isEqualTo(lastUpdates.values().stream()
+                        .map(order -> tuple(
+                                order.orderId(),
+                                order.clientOrderId(),
+                                order.status(),
+                                order.priceTicks(),
+                                order.filledLots()))
+                        .toList());
+        for (OrderState order : orders) {
+            assertThat(history.readRows(
+                            accountId,
+                            HistoryQuery.ORDERS
+                                    .withOrderId(order.orderId())
+                                    .withPeriod(order.createTimeMs(), order.createTimeMs())))
+                    .containsExactly(order);
+            if (!order.clientOrderId().isEmpty()) {
+                assertThat(history.readRows(accountId, HistoryQuery.ORDERS.withClientOrderId(order.clientOrderId())))
+                        .isEqualTo(orders.stream()
+                                .filter(other -> other.clientOrderId().equals(order.clientOrderId()))
+                                .toList());
+            }
+        }
+    }
+
+    private static void checkLedger(ArchivedHistory history, int accountId) {
+        List<LedgerEntry> entries = history.readBothWays(accountId, HistoryQuery.LEDGER);
+        long cash = 0;
+        for (LedgerEntry entry : entries) {
+            cash = entry.kind() == LedgerKind.OPENING_BALANCE ? entry.cash() : cash + entry.amount();
+            assertThat(entry.cash()).as("%s of accountId=%d", entry, accountId).isEqualTo(cash);
+        }
+        assertThat(cash).as("the cash of accountId=%d", accountId).isEqualTo(history.getCash(accountId));
+        Set<LedgerKind> kinds = Set.of(LedgerKind.FUNDING, LedgerKind.REALIZED_PNL, LedgerKind.DEPOSIT);
+        assertThat(history.readBothWays(accountId, HistoryQuery.LEDGER.withLedgerKinds(kinds)))
+                .isEqualTo(entries.stream()
+                        .filter(entry -> kinds.contains(entry.kind()))
+                        .toList());
+    }
+
+    private static void checkCandles(ArchivedHistory history, List<PublicTrade> trades, int minutes) {
+        List<Candle> candles = history.readBothWays(0, HistoryQuery.createCandleQuery(1, minutes));
+        assertThat(candles.stream().mapToLong(Candle::tradeCount).sum()).isEqualTo(trades.size());
+        for (Candle candle : candles) {
+            List<PublicTrade> included = trades.stream()
+                    .filter(trade -> Math.floorDiv(trade.timeMs() - candle.startTimeMs(), minutes * 60_000L) == 0)
+                    .toList();
+            List<Long> prices = included.stream().map(PublicTrade::priceTicks).toList();
+            assertThat(List.of(
+                            candle.openTicks(),
+                            candle.highTicks(),
+                            candle.lowTicks(),
+                            candle.closeTicks(),
+                            candle.lots()))
+                    .containsExactly(
+                            prices.getFirst(),
+                            Collections.max(prices),
+                            Collections.min(prices),
+                            prices.getLast(),
+                            included.stream().mapToLong(PublicTrade::lots).sum());
+        }
+    }
+
+    private static <T> List<T> selectEvents(ArchivedHistory history, int accountId, Class<T> type) {
+        return history.getEvents(accountId).stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+}
