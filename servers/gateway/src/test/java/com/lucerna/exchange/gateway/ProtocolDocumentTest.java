@@ -27,8 +27,10 @@ class ProtocolDocumentTest {
         String document = Files.readString(DOCUMENT);
         assertThat(document).contains(MARKER);
         String expected = document.substring(0, document.indexOf(MARKER) + MARKER.length())
-                + MessageReference.render(
-                        List.of(SCHEMA_DIRECTORY.resolve("session.xml"), SCHEMA_DIRECTORY.resolve("trading.xml")));
+                + MessageReference.render(List.of(
+                        SCHEMA_DIRECTORY.resolve("session.xml"),
+                        SCHEMA_DIRECTORY.resolve("trading.xml"),
+                        SCHEMA_DIRECTORY.resolve("history.xml")));
         if (System.getProperty("lucerna.updateDocs") != null) {
             Files.writeString(DOCUMENT, expected);
         }

@@ -16,6 +16,7 @@ import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -256,6 +257,16 @@ public final class Upgrade {
                         .noneMatch(report -> report.handoff().canShutDown())) {
             throw new UserInputException(
                     "generation=" + generation + " is active, or its successor or the registry still needs it");
+        }
+        boolean hasUnarchivedEntries = generation <= confirmedGeneration
+                && readReports(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT).stream()
+                        .anyMatch(report -> report.handoff().canShutDown()
+                                && report.alarms().stream()
+                                        .anyMatch(alarm -> alarm.startsWith(ArchivePin.ALARM_PREFIX)));
+        if (hasUnarchivedEntries) {
+            throw new UserInputException(
+                    "generation=" + generation
+                            + " holds entries that no archive has; start an archive, or stop these operators to accept a hole in the history, and run 'lucerna upgrade retire'");
         }
         cluster.retireGeneration(generation);
     }

@@ -1,7 +1,9 @@
 package com.lucerna.exchange.archive.index;
 
 import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +12,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -40,7 +43,10 @@ public final class IndexStore implements AutoCloseable {
     private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(Long.BYTES + MAX_ROW_BYTES);
 
     /** Opens or creates the store. Compactions delete the rows written over {@code retentionDays} ago, unless it is 0. */
-    public IndexStore(Path directory, int retentionDays) {
+    public IndexStore(Path directory, int retentionDays) throws IOException {
+        // By default each start leaves a copy of the library in the temporary directory if the process is killed.
+        NativeLibraryLoader.getInstance()
+                .loadLibrary(Files.createDirectories(directory).toString());
         RocksDB.loadLibrary();
         int retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
         cache = new LRUCache(CACHE_BYTES);

@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -19,6 +20,11 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** The link to one operator's peer port, and what that operator can export. */
 final class LogSource implements OperatorLink.Handler {
     private static final long LINK_TIMEOUT_MS = 5000;
+
+    /** An operator of release 0.1.0 refuses an archive only after a handshake on its consensus thread. */
+    private static final long MAX_REDIAL_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long REDIAL_DELAY_STEP_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final int generation;
     private final ClusterMember member;
@@ -28,6 +34,9 @@ final class LogSource implements OperatorLink.Handler {
     private final SourceStatusDecoder statusDecoder = new SourceStatusDecoder();
     private final ExportRequestEncoder requestEncoder = new ExportRequestEncoder();
     private final ArchiveReportEncoder reportEncoder = new ArchiveReportEncoder();
+
+    private long lastDialNs;
+    private long redialDelayNs;
 
     /** 0 while the operator is unreachable or recovers. */
     long verifiedPosition;
@@ -51,7 +60,11 @@ final class LogSource implements OperatorLink.Handler {
 
     void maintainLink(Network network, long nowNs) {
         connection.closeIfSilent(nowNs);
-        connection.dialIfDue(network, member.host(), member.peerPort(), nowNs);
+        if (connection.getOpenLink() == null && (redialDelayNs == 0 || nowNs - lastDialNs >= redialDelayNs)) {
+            lastDialNs = nowNs;
+            redialDelayNs = Math.min(redialDelayNs + REDIAL_DELAY_STEP_NS, MAX_REDIAL_DELAY_NS);
+            connection.dialIfDue(network, member.host(), member.peerPort(), nowNs);
+        }
     }
 
     void closeLink() {
@@ -85,6 +98,7 @@ final class LogSource implements OperatorLink.Handler {
         switch (frame.getTemplateId()) {
             case SourceStatusDecoder.TEMPLATE_ID -> {
                 SourceStatusDecoder status = frame.decode(statusDecoder);
+                redialDelayNs = 0;
                 verifiedPosition = status.verifiedPosition();
                 verifiedTimeMs = status.verifiedTimeMs();
                 isLeader = status.isLeader() == Flag.YES;

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryEncoder;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -33,7 +34,7 @@ final class StoreBenchmark {
         void readPage(int accountId, int marketId, long fromTimeMs) throws SQLException;
     }
 
-    static void main(String[] arguments) throws SQLException {
+    static void main(String[] arguments) throws SQLException, IOException {
         long fillCount = Long.parseLong(arguments[2]);
         if (arguments[0].equals("rocksdb")) {
             try (var store = new IndexStore(Path.of(arguments[1]), 0)) {
@@ -119,12 +120,13 @@ final class StoreBenchmark {
                         .cash(RANDOM.nextInt())
                         .timeMs(START_MS + index / 10);
                 rows.add(new Row(createKey(accountId, marketId, START_MS + index / 10, index % 10), 0, event));
+                rows.add(new Row(rows.getLast().key().withPartition(0), 0, event));
             }
             long startNs = System.nanoTime();
             writer.writeRows(rows);
             writeNs += System.nanoTime() - startNs;
             if (index % (fillCount / 5) == 0) {
-                System.out.println("fills=" + index + " rows_per_s=" + fillCount / 5 * 1_000_000_000 / writeNs);
+                System.out.println("fills=" + index + " fills_per_s=" + fillCount / 5 * 1_000_000_000 / writeNs);
                 writeNs = 0;
             }
         }

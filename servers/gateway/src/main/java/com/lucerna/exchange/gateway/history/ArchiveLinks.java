@@ -87,7 +87,7 @@ public final class ArchiveLinks implements LinkListener {
         Link link = linksByArchiveIndex.computeIfAbsent(
                 archiveIndex, index -> network.connect(addresses.get(index), LinkKind.INTERNAL, this));
         attempts.put(query.queryId(), new Attempt(query, archiveIndex, attemptCount, link, clock.nanoTime()));
-        if (link.isOpen()) {
+        if (link.getAttachment() instanceof PeerIdentity) {
             writeQuery(link, query);
         }
     }
@@ -117,6 +117,7 @@ public final class ArchiveLinks implements LinkListener {
     @Override
     public void onOpen(Link link) {
         if (link.getPeer().role() == PeerIdentity.Role.ARCHIVE) {
+            link.setAttachment(link.getPeer());
             listAttempts(link).forEach(attempt -> writeQuery(link, attempt.query()));
         } else {
             link.close();

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
  * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
  */
 public final class ArchivePin {
+    public static final String ALARM_PREFIX = "No archive has stored position=";
+
     private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(15);
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_SAMPLE_COUNT = 4096;
@@ -64,7 +66,7 @@ public final class ArchivePin {
                 long delayNs = nowNs - sample.timeNs();
                 return delayNs < ALARM_DELAY_NS
                         ? Optional.empty()
-                        : Optional.of("No archive has stored position=" + sample.position() + " after delayS="
+                        : Optional.of(ALARM_PREFIX + sample.position() + " after delayS="
                                 + TimeUnit.NANOSECONDS.toSeconds(delayNs)
                                 + "; the history gets a hole if the log must be pruned first.");
             }

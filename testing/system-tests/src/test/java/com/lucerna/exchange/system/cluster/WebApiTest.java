@@ -8,6 +8,8 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.client.history.HistoryClient;
+import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -66,6 +68,14 @@ final class WebApiTest {
     void closeClients() {
         first.close();
         second.close();
+    }
+
+    @Test
+    void refusesHistoryReadsWithoutAnArchive() {
+        try (ExchangeClient client = exchange.connectNewTrader()) {
+            assertThatThrownBy(() -> new HistoryClient(client).readPage(HistoryQuery.FILLS))
+                    .hasMessage("refused: NO_ARCHIVE");
+        }
     }
 
     @Test

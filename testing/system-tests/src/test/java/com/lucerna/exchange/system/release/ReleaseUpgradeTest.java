@@ -8,15 +8,23 @@ import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.client.history.AccountEvent;
+import com.lucerna.exchange.client.history.HistoryClient;
+import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +102,7 @@ final class ReleaseUpgradeTest {
         try (var releasedTrader = new TraderProcess(release, deployment, 2, 5);
                 var currentTrader = new TraderProcess(CURRENT, deployment, 3, 7)) {
             assertThat(countReleasedServers()).isEqualTo(6);
+            CURRENT.runCommands(directory, "cluster add-archive", "cluster up");
             System.out.print(CURRENT.runCommand(directory, "upgrade run --timeout-s 180"));
             assertThat(countReleasedServers()).isZero();
             assertThat(readRulesVersion()).isEqualTo(RulesVersion.CURRENT);
@@ -106,6 +115,39 @@ final class ReleaseUpgradeTest {
                     .isLessThanOrEqualTo(MAX_GAP_MS);
         }
         checkDataWithReleasedCommands();
+        checkImportedFills(deployment, 5);
+    }
+
+    /** The archive starts with the new cluster, and takes the earlier fills from a released gateway's file. */
+    private static void checkImportedFills(Deployment deployment, int buyerId) throws IOException {
+        Supplier<HistoryPage<AccountEvent.Fill>> firstPage =
+                () -> callExchange(buyerId, client -> new HistoryClient(client).readPage(HistoryQuery.FILLS));
+        assertThat(firstPage.get().gaps())
+                .extracting(HistoryPage.Gap::fromTimeMs)
+                .containsExactly(0L);
+        HistoryPage.Gap gap = firstPage.get().gaps().getFirst();
+        Files.copy(
+                deployment.getDataDirectory("gateway-0").resolve("fill-history"),
+                deployment.getDataDirectory("archive-0").resolve("fill-history"));
+        Waits.waitUntil(
+                "the archive has imported the file",
+                TIMEOUT,
+                () -> !firstPage.get().gaps().contains(gap));
+        long positionLots = 0;
+        for (AccountEvent.Fill fill : callExchange(
+                buyerId,
+                client -> new HistoryClient(client)
+                        .readPages(HistoryQuery.FILLS)
+                        .flatMap(page -> page.rows().stream())
+                        .toList())) {
+            positionLots += fill.side() == Side.BUY ? fill.lots() : -fill.lots();
+            assertThat(fill.positionLots()).isEqualTo(positionLots);
+        }
+        assertThat(callExchange(buyerId, ExchangeClient::getAccount)
+                        .positions()
+                        .getFirst()
+                        .lots())
+                .isEqualTo(positionLots);
     }
 
     @Test
