@@ -304,3 +304,42 @@ and 1.28 million commands/s before and 3.01, 1.98 and 2.43 million after. **The 
 
 The determinism run on this engine was equal at all 20 comparisons through 1,000,000,177 fills, and ended in the same state digest
 (29a8d32a...) as the run on the engine before this round.
+
+## Fourth round: validation, and a second thread
+
+The method is that of the first round, at a load average of 55 to 100 on 32 cores. Each figure is the median ratio over 40 slices
+of 100,000 commands, and all builds gave equal output checksums. Two copies of one build differed by 0.7%. The exchange-core mix
+ran in batches of 256, and the reference mix (Zipf markets and makers, 4 million orders) in batches of 25.
+
+Rules version 3 and the validator that reads the schemas had made the engine slower: the release took 0.93 and 0.89 of its time.
+
+| Change | exchange-core | Reference | Kept |
+| --- | --- | --- | --- |
+| Accept the four frequent messages with constants, before the general validator | 0.86 | 0.89 | Yes |
+
+The next rows compare with the build after that change.
+
+| Change | exchange-core | Reference | Kept |
+| --- | --- | --- | --- |
+| Result blocks of 256 bytes instead of 1,024, for fewer pages and cache sets | 1.01 | 1.00 | No |
+| Of 128 bytes | 1.04 | 1.00 | No |
+| Blocks of 256 bytes, and a prefetch of each level's page record | 1.01 | 1.01 | No |
+| Blocks of 256 bytes, and a window of 32 or 64 commands | 1.03, 1.01 | 1.01, 1.02 | No |
+| A window of 256 commands | 1.05 | 1.01 | No |
+| Touch a command's lines again two commands ahead, for L1 and the TLB | 0.99 | 1.04 | No |
+| Huge pages for small regions too | 1.00 | 1.01 | No |
+| The position directory by market instead of by account | 1.01 | 1.03 | No |
+| Sessions and stored results on a second thread (commit 546c203), three runs | 1.14, 1.05, 1.05 | 1.81, 1.88, 2.02 | No |
+
+Separate JVMs that took turns on one core differed by at most 4% between G1 and ZGC, with and without huge pages for the heap, and
+with and without the trap limits.
+
+**The second thread.** The third round showed that splitting by market gains little, so this design splits by table, and the
+threads share no record. The second thread checks frames, owns the sessions and their results, and passes each command on in a
+ticket of one cache line; the matching thread returns the result in another. That work is about a fifth of the profile, and I
+expected to gain 5 to 10%. It lost. My explanation, not measured by parts: two lines that move between cores replace two or three
+cold ones, and a batch waits for the first tickets and the last results, which came to about 7 µs on batches of 25. Stages that
+run across batches would hide that wait, but an operator needs each batch's outputs at once. Output encoding was not moved, because
+it costs the matching thread less than a handoff would. Decision: one thread.
+
+What is left is flat: prefetch stages a third, the first use of prefetched lines about a sixth, and no other line above 2%.

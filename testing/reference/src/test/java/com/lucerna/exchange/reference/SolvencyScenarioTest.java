@@ -150,6 +150,20 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void collateralOfAHaltedPositionCannotLeaveThroughAnotherMarket() {
+        listSecondMarket();
+        createTrader(A, 5000);
+        createAmpleTraders(B);
+        executeTrade(2, A, B, 100, 100);
+        executeTrade(A, B, 1, 100);
+        driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
+        placeOrder(B, Side.SELL, 50, 150);
+        assertThat(placeOrder(A, Side.BUY, 50, 150).filledLots()).isZero();
+        executeTrade(B, A, 1, 100);
+        assertThat(getCash(A)).isEqualTo(convertToCash(5000));
+    }
+
+    @Test
     void markOfAHaltedMarketMovesOnlyWhenItReopens() {
         createTrader(A, 1000);
         createTrader(B, 1000);

@@ -123,6 +123,15 @@ public final class Market {
         return hasMode(MarketMode.OPEN) && hasFreshIndex(nowMs);
     }
 
+    /** Returns the last time at which a market that has an index is live, or -1 if it is not open. */
+    long getLiveUntilMs() {
+        if (!hasMode(MarketMode.OPEN)) {
+            return -1;
+        }
+        long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);
+        return timeoutMs == 0 ? Long.MAX_VALUE : MarketRecord.INDEX_TIME_MS.get(record) + timeoutMs;
+    }
+
     public boolean isValidPrice(long priceTicks) {
         return priceTicks >= 1 && priceTicks <= MarketRecord.MAX_PRICE_TICKS.get(record);
     }

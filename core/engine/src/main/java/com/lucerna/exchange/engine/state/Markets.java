@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** The listed markets, and the versions that tell when per-account caches are out of date. */
 public final class Markets {
 
+    private static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
     public final Table table;
 
     private final Table orders;
@@ -26,6 +28,9 @@ public final class Markets {
     private Market[] settlingMarkets = {};
     private int envelopeVersion = 1;
     private int fundingVersion = 1;
+    /** The last time at which every market that can have positions is live, or {@link #UNKNOWN_TIME}. */
+    private long allLiveUntilMs = UNKNOWN_TIME;
+
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
 
     Markets(Store store, Table orders, Table treeNodes) {
@@ -83,6 +88,7 @@ public final class Markets {
     public void reloadParameters(Market market) {
         market.loadTiers();
         listSettlingMarkets();
+        allLiveUntilMs = UNKNOWN_TIME;
         renewEnvelopes();
         updateNextFundingTime();
     }
@@ -91,6 +97,7 @@ public final class Markets {
         market.prepareWrite();
         MarketRecord.MODE.set(market.record, mode.value());
         listSettlingMarkets();
+        allLiveUntilMs = UNKNOWN_TIME;
     }
 
     /** Returns the markets in the mode {@code SETTLING}, by id. The caller must not modify the array. */
@@ -98,7 +105,26 @@ public final class Markets {
         return settlingMarkets;
     }
 
+    /** Returns true only if no account has a position in a market that is not live. */
+    public boolean areAllLive(long nowMs) {
+        if (allLiveUntilMs == UNKNOWN_TIME) {
+            updateAllLiveUntil();
+        }
+        return nowMs <= allLiveUntilMs;
+    }
+
+    private void updateAllLiveUntil() {
+        allLiveUntilMs = Long.MAX_VALUE;
+        for (Market market : listedMarkets) {
+            if (market.getMarkTicks() != 0 && !market.hasMode(MarketMode.DELISTED)) {
+                allLiveUntilMs = Math.min(allLiveUntilMs, market.getLiveUntilMs());
+            }
+        }
+    }
+
+    /** Must follow each update of the index. */
     public void setMarkTicks(Market market, int markTicks) {
+        allLiveUntilMs = UNKNOWN_TIME;
         MarketRecord.MARK_PRICE_TICKS.set(market.record, markTicks);
         if (markTicks < market.getMinMarkTicks() || markTicks > market.getMaxMarkTicks()) {
             renewEnvelopes();

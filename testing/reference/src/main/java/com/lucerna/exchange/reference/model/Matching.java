@@ -243,9 +243,8 @@ final class Matching {
                     && equity - maintenanceMargin
                             >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
         }
-        if (state.hasRules(RulesVersion.V3)
-                && !market.isLive(state.nowMs)
-                && equity < filled.computeNonLiveNotional(state.nowMs)) {
+        if (state.hasRules(RulesVersion.V3) && equity < filled.computeNonLiveNotional(state.nowMs)) {
+
             return false;
         }
         return Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)

@@ -105,6 +105,15 @@ final class AdministrationTest {
     }
 
     @Test
+    void settledMarketIsDelistedAtItsPrice() {
+        runCommand("admin set-market SETTLED" + NEW_MARKET_OPTIONS).expectSuccess();
+        runCommand("admin settle-market SETTLED 12.345").expectFailure();
+        runCommand("admin settle-market SETTLED 12.34").expectSuccess();
+        assertThat(getMarket("SETTLED").mode()).isEqualTo(MarketMode.DELISTED);
+        assertThat(getMarket("SETTLED").markPriceTicks()).isEqualTo(1234);
+    }
+
+    @Test
     void commandFromAClockADayAheadBlocksNoLaterOne() {
         Deployment deployment = exchange.getDeployment();
         var key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);

@@ -41,8 +41,8 @@ final class NextRelease {
                     "Matcher.java",
                     "trade.computeTakerFee()",
                     "(state.hasRules(" + RULES_VERSION + ") ? trade.chargeRisingFee() : %s)"),
-            new Edit("Trade.java", "long computeTakerFee() {", """
-                    long chargeRisingFee() {
+            new Edit("Trade.java", "public long computeTakerFee() {", """
+                    public long chargeRisingFee() {
                         return computeFee(MarketRecord.TAKER_FEE_PPM.get(market.record)
                                 + %d * (int) MarketRecord.TRADE_COUNT.add(market.record, 1));
                     }

@@ -179,7 +179,7 @@ public final class MarginCalculator {
         long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account) + pendingEquity + equityChange;
         boolean needsFullCollateral =
-                !isReducing && !market.hasFreshIndex(state.getNowMs()) && state.hasRules(RulesVersion.V3);
+                !isReducing && !markets.areAllLive(state.getNowMs()) && state.hasRules(RulesVersion.V3);
         if (!needsFullCollateral
                 && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
                 && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
@@ -194,10 +194,9 @@ public final class MarginCalculator {
         if (isReducing) {
             return newEquity >= 0 && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
         }
+        long addedNonLiveLots = market.isLive(state.getNowMs()) ? 0 : Math.abs(newLots) - Math.abs(storedLots);
         if (needsFullCollateral
-                && newEquity
-                        < computeNonLiveNotional(account)
-                                + market.getNotional(Math.abs(newLots) - Math.abs(storedLots), markTicks)) {
+                && newEquity < computeNonLiveNotional(account) + market.getNotional(addedNonLiveLots, markTicks)) {
             return false;
         }
         return 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;

@@ -1,0 +1,58 @@
+# Solvency
+
+## Problem
+
+Under rules version 2, five reproduced cases let traders take other accounts' money: one lot in a market that was not live
+made an account immune to liquidation; liquidation slippage drained the fund at a constant index; deleveraging at a
+bankruptcy price spread by notional charged a market that had not moved; withdrawals used a stale mark; and 16 one-lot bids
+hid the impact price. Equities sum to the vault, so the exchange is solvent exactly when no equity is negative. That gives
+two jobs: only the index may create a deficit, and a deficit must be paid before the matching gains leave.
+
+## Only the index creates a deficit
+
+| Way to a deficit at a constant index | Rule |
+| --- | --- |
+| Liquidation slippage and penalty | Limited to the position's share of the equity |
+| A reducing fill of an account that is under its margin could take its equity to 0 (not reported) | It must keep `equity / MM` |
+| A basis of up to 5% against a maintenance margin down to 0.05% (not reported) | Capped at a tenth of the initial margin rate |
+| A funding rate of up to 5% (not reported) | Capped at a quarter of it |
+
+The caps apply to the effective values. Refusing such parameters would have left listed markets open to the attack.
+
+I considered letting the fund pay for slippage up to the index's recent move, which would keep more liquidations in the
+book. Two accounts can open their positions after the move and collect that amount without risk, so it was not built. The
+cost of the chosen rule is more deleveraging: an account with little equity is closed at the mark unless the book is close.
+
+## Who pays a deficit beyond the fund
+
+| Option | Fault |
+| --- | --- |
+| A bankruptcy price spread by notional (version 2) | Charges markets that did not move, and can leave the counterparty negative |
+| Spread by unrealized loss | A trader can manufacture that loss in any market |
+| Spread by the move since the last scan | A winner who sells before the scan arrives escapes, and the buyer pays. Two bankrupt accounts on opposite sides still leave a remainder |
+| Pause withdrawals until the fund is refilled | Stops depositors who never traded |
+| Close at the mark, hold the move's gains, and cut them in proportion (chosen) | Two more passes over the accounts when the fund is short |
+
+Only the last was built; the others failed on paper. Gains since a solvent state sum to the losses since then, which include
+every deficit, so they suffice. Outside a hold a fill costs one more branch, because the gain follows from the position and
+the market's drift.
+
+A moving mark in a halted market would give paper gains that can be passed on by trading elsewhere, against losses that cannot
+be liquidated. The mark is frozen instead. In a stale market, refusing all new exposure would also stop fully funded traders
+after each outage, so it only takes away leverage. That holds for new exposure in every market, because a trade at a bad price
+elsewhere would otherwise do what the withdrawal may not.
+
+## Cost
+
+`benchmark stress` liquidates 20,000 accounts in the same 945 batches as before. In four pairs of runs at a load average of 70 to
+90, the median batch took 165, 137, 95 and 114 µs, against 103, 89, 76 and 103 µs for the release. A fill during a hold reads two
+more cold cache lines for each party, and they are not prefetched.
+
+## What the property tests found
+
+`CollusionTest` found no profit at a constant index in 4,000 seeds. Its first version, which compared only the final balance,
+found one under version 2 in just 11 of 200 seeds, because fees hid the gains. It now counts any rise, and requires that more
+than a tenth of the seeds succeed under version 2.
+
+With price gaps, 11 of 4,000 seeds could withdraw more than the vault held. I had left two flows out of the hold: fees paid
+from a held gain, and insurance payments to an account whose price then recovered. Both were fixed together, and all 4,000 pass.
