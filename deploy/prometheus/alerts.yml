@@ -37,6 +37,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} was outvoted on a hash or a digest, or failed the audit."
           runbook: docs/runbooks.md#digest-split
+      - alert: LucernaFalseCheckpoint
+        expr: >-
+          lucerna_uncomputed_checkpoint_alarms > 0
+        for: 0s
+        labels: { severity: critical }
+        annotations:
+          summary: "The registry holds a checkpoint that {{ $labels.instance }} did not compute."
+          runbook: docs/runbooks.md#false-checkpoint
       - alert: LucernaCheckpointsLate
         expr: >-
           max(lucerna_epoch and lucerna_is_leader == 1) - max(lucerna_registry_latest_epoch) > 2

@@ -176,6 +176,7 @@ final class OperatorReporter {
         if (raft.getRole() == RaftRole.LEADER && !replica.isRetired()) {
             addLeaderAlarms(alarms);
         }
+        alarms.addAll(consensus.snapshots.listCheckpointAlarms());
         return alarms;
     }
 

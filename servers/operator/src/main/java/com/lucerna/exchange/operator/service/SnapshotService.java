@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.service;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,4 +50,7 @@ public interface SnapshotService {
 
     /** Returns the latest progress, without allocating. Called in every duty cycle. */
     SnapshotStatus getStatus();
+
+    /** Describes the registered checkpoints that this operator did not compute. */
+    List<String> listCheckpointAlarms();
 }

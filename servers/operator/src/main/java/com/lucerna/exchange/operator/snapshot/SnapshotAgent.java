@@ -14,6 +14,7 @@ import com.lucerna.exchange.operator.snapshot.certification.MemberKey;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotFrame;
 import com.lucerna.exchange.operator.snapshot.peer.SnapshotPeer;
+import com.lucerna.exchange.operator.snapshot.registry.CheckpointAuditor;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPublisher;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
@@ -65,6 +66,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final SuccessorMarker successor;
     private final SnapshotServer server;
     private final Certifier certifier;
+    private final CheckpointAuditor auditor;
     private final RegistryPublisher publisher;
     private final SnapshotSaver saver;
     private final SnapshotRestorer restorer;
@@ -97,7 +99,8 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         this.clock = clock;
         successor = new SuccessorMarker(store.getVolume(), store.openFiles());
         certifier = new Certifier(key, store, peers);
-        publisher = new RegistryPublisher(registry, clock, store, certifier);
+        auditor = new CheckpointAuditor(lineage.cluster().generation(), clock, metrics);
+        publisher = new RegistryPublisher(registry, clock, store, certifier, auditor);
         saver = new SnapshotSaver(clock, settings, metrics, store, certifier);
         server = new SnapshotServer(clock, settings, metrics, store, saver);
         restorer = new SnapshotRestorer(clock, settings, callbacks.restorerFactory(), store, peers, publisher);
@@ -180,6 +183,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     @Override
+    public List<String> listCheckpointAlarms() {
+        return auditor.listAlarms();
+    }
+
+    @Override
     public int doWork() {
         int workCount = network.poll();
         try {
@@ -255,6 +263,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         if (isClosed || restorer.isRestoring()) {
             epoch.engine().close();
         } else {
+            auditor.addEpochEnd(epoch.cluster());
             saver.startSave(epoch);
         }
     }
@@ -262,6 +271,9 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private void startRestore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result) {
         saver.abandonSave();
         certifier.forgetComputedCheckpoints();
+        auditor.forgetUnverifiedEpochs();
+        var _ = result.thenAccept(restored -> restored.map(RestoredEpoch::cluster)
+                .ifPresent(state -> offerCommand(() -> auditor.addEpochEnd(state))));
         publishStatus();
         restorer.startRestore(request, result);
     }
@@ -304,6 +316,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             store.deleteObsoleteFiles(pinnedEpochs);
             successor.saveIfChanged();
             certifier.updateVotes(signablePosition.getAcquire());
+            auditor.updateAlarms(certifier, signablePosition.getAcquire(), restorer.isRestoring());
             publisher.updateQueue();
             updatePrunableIndex();
             disconnectRetiredSource();

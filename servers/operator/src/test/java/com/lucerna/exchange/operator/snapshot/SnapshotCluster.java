@@ -191,7 +191,7 @@ final class SnapshotCluster implements AutoCloseable {
         return new ClusterChunk(state, new byte[OutputChain.HASH_BYTES]);
     }
 
-    private static SigningKey createKey(int generation, int id) {
+    static SigningKey createKey(int generation, int id) {
         return SigningKey.generateKey(new SplittableRandom(10L * generation + id));
     }
 

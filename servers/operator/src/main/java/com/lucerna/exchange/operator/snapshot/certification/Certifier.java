@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -69,6 +70,10 @@ public final class Certifier {
     /** Returns the signable position at which {@link #updateVotes} has something to sign. */
     public long getNextSignablePosition() {
         return nextSignablePosition;
+    }
+
+    public Optional<Checkpoint> findComputedCheckpoint(long epoch) {
+        return Optional.ofNullable(computedCheckpoints.get(epoch));
     }
 
     public void addComputedCheckpoint(Checkpoint checkpoint) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.snapshot.registry;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.operator.snapshot.certification.Certifier;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.telemetry.Metrics;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointAuditor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointAuditor.class);
-    private static final int MAX_HISTORY_LENGTH = 64;
+    static final int MAX_HISTORY_LENGTH = 64;
 
     /** The time that a lagging operator has to reach a registered epoch. */
     private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(10);
@@ -35,6 +36,7 @@ public final class CheckpointAuditor {
         Checkpoint computed;
 
         boolean isRejected;
+        boolean isVerified;
 
         OwnEpoch(long inputPosition, Digest outputHash) {
             this.inputPosition = inputPosition;
@@ -82,27 +84,26 @@ public final class CheckpointAuditor {
         removeOldest(ownEpochs);
     }
 
-    public void addComputedCheckpoint(Checkpoint checkpoint) {
-        OwnEpoch own = ownEpochs.get(checkpoint.epoch());
-        if (own != null) {
-            own.computed = checkpoint;
-        }
+    /** Forgets the epoch ends that no majority has verified, because the log may replace them during a restore. */
+    public void forgetUnverifiedEpochs() {
+        ownEpochs.values().removeIf(own -> !own.isVerified);
     }
 
-    /** Compares both histories. {@code rejectedEpoch} is the last whose state was outvoted or failed its audit, or 0. */
-    public void updateAlarms(long rejectedEpoch, boolean isRestoring) {
+    /** Compares both histories. A majority has verified this operator's output up to {@code verifiedPosition}. */
+    public void updateAlarms(Certifier certifier, long verifiedPosition, boolean isRestoring) {
         if (isRestoring) {
             lastRestoreNs = clock.nanoTime();
         }
-        OwnEpoch rejected = ownEpochs.get(rejectedEpoch);
-        if (rejected != null) {
-            rejected.isRejected = true;
-        }
+        ownEpochs.forEach((epoch, own) -> {
+            own.isVerified |= own.inputPosition <= verifiedPosition;
+            own.isRejected |= epoch == certifier.getOutvotedEpoch();
+            certifier.findComputedCheckpoint(epoch).ifPresent(computed -> own.computed = computed);
+        });
         long unreachedEpoch = 0;
         for (Registration registration : registrations.values()) {
             Checkpoint registered = registration.checkpoint();
             OwnEpoch own = ownEpochs.get(registered.epoch());
-            if (own != null && own.contradictsCheckpoint(registered)) {
+            if (own != null && own.isVerified && own.contradictsCheckpoint(registered)) {
                 contradictedEpoch = Math.max(contradictedEpoch, registered.epoch());
             } else if (registered.epoch() > reachedEpoch
                     && registered.generation() == generation

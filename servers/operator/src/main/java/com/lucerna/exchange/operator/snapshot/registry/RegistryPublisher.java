@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ public final class RegistryPublisher {
     private final NanoClock clock;
     private final SnapshotStore store;
     private final Certifier certifier;
+    private final CheckpointAuditor auditor;
     /** Used only by the round in flight, on the executor's thread. */
     private final SnapshotFiles roundFiles;
 
@@ -40,11 +42,17 @@ public final class RegistryPublisher {
     private long nextRoundNs;
     private String lastProblem = "";
 
-    public RegistryPublisher(RegistryAccess access, NanoClock clock, SnapshotStore store, Certifier certifier) {
+    public RegistryPublisher(
+            RegistryAccess access,
+            NanoClock clock,
+            SnapshotStore store,
+            Certifier certifier,
+            CheckpointAuditor auditor) {
         this.access = access;
         this.clock = clock;
         this.store = store;
         this.certifier = certifier;
+        this.auditor = auditor;
         roundFiles = store.openFiles();
         nextRoundNs = clock.nanoTime();
     }
@@ -84,6 +92,9 @@ public final class RegistryPublisher {
                 .forEach(epoch -> store.reportDamage(
                         SnapshotFiles.getBaseName(epoch) + SnapshotFiles.LEAVES, "its checksum fails"));
         reportProblem(Objects.requireNonNullElse(round.getFailure(), String.join("; ", round.getRefusals())));
+        Stream.concat(round.getListedCertificates().stream(), round.getRegisteredCertificates().stream())
+                .map(CheckpointCertificate::checkpoint)
+                .forEach(auditor::addRegisteredCheckpoint);
         round.getRegisteredCertificates().forEach(this::acceptRegistered);
         return true;
     }
@@ -97,7 +108,8 @@ public final class RegistryPublisher {
                 .map(SnapshotManifest::getEpoch)
                 .filter(epoch -> !store.hasCertificate(epoch))
                 .toList();
-        var round = new RegistryRound(access.registry(), roundFiles, aborts, queue, uncertifiedEpochs);
+        var round = new RegistryRound(
+                access.registry(), roundFiles, aborts, queue, uncertifiedEpochs, auditor.findFirstUnregisteredEpoch());
         return CompletableFuture.runAsync(round, access.executor()).thenApply(_ -> round);
     }
 

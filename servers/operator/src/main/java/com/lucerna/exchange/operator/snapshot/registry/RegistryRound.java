@@ -10,6 +10,7 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of blocking registry calls. It runs on the registry executor; the agent reads the results afterwards. */
@@ -19,8 +20,10 @@ final class RegistryRound implements Runnable {
     private final List<AbortCertificate> aborts;
     private final List<CheckpointCertificate> queuedCertificates;
     private final List<Long> uncertifiedEpochs;
+    private final OptionalLong firstListedEpoch;
 
     private final List<CheckpointCertificate> registeredCertificates = new ArrayList<>();
+    private final List<CheckpointCertificate> listedCertificates = new ArrayList<>();
     private final List<Long> postedAbortIds = new ArrayList<>();
     private final List<Long> damagedLeavesEpochs = new ArrayList<>();
     private final List<String> refusals = new ArrayList<>();
@@ -31,12 +34,14 @@ final class RegistryRound implements Runnable {
             SnapshotFiles files,
             List<AbortCertificate> aborts,
             List<CheckpointCertificate> queuedCertificates,
-            List<Long> uncertifiedEpochs) {
+            List<Long> uncertifiedEpochs,
+            OptionalLong firstListedEpoch) {
         this.registry = registry;
         this.files = files;
         this.aborts = aborts;
         this.queuedCertificates = queuedCertificates;
         this.uncertifiedEpochs = uncertifiedEpochs;
+        this.firstListedEpoch = firstListedEpoch;
     }
 
     @Override
@@ -47,6 +52,8 @@ final class RegistryRound implements Runnable {
             queuedCertificates.forEach(this::postCheckpoint);
             uncertifiedEpochs.forEach(epoch -> registry.findCheckpoint(epoch).ifPresent(registeredCertificates::add));
             registry.findLatestCheckpoint().ifPresent(registeredCertificates::add);
+            firstListedEpoch.ifPresent(epoch -> listedCertificates.addAll(
+                    registry.getCheckpoints(epoch - 1, CheckpointAuditor.MAX_HISTORY_LENGTH)));
         } catch (RuntimeException e) {
             // Every operator makes the same calls, so no answer of the registry may stop the process.
             failure = e.toString();
@@ -55,6 +62,11 @@ final class RegistryRound implements Runnable {
 
     List<CheckpointCertificate> getRegisteredCertificates() {
         return registeredCertificates;
+    }
+
+    /** Returns the registered checkpoints from {@code firstListedEpoch} on. */
+    List<CheckpointCertificate> getListedCertificates() {
+        return listedCertificates;
     }
 
     List<Long> getPostedAbortIds() {
