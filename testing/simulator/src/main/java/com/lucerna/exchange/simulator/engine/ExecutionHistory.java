@@ -50,6 +50,11 @@ public final class ExecutionHistory {
         if (report.execution().divergenceCount() > 0 && !isDivergenceExpected && !canRevokeCommits) {
             verdict.report(Promise.P5, "operatorId=" + report.operatorId() + " was outvoted: " + report.alarms());
         }
+        if (!isDivergenceExpected
+                && report.alarms().stream()
+                        .anyMatch(alarm -> alarm.startsWith("CRITICAL: the registered checkpoint"))) {
+            verdict.report(Promise.P5, "operatorId=" + report.operatorId() + " has alarms=" + report.alarms());
+        }
     }
 
     void addExecution(long position, long timeMs, int rulesVersion, int inputHash, int outputHash) {

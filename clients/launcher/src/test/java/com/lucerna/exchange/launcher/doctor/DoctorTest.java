@@ -1,0 +1,94 @@
+package com.lucerna.exchange.launcher.doctor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.launcher.DeploymentBuilder;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.telemetry.TelemetryServer;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DoctorTest {
+    private Deployment deployment;
+
+    @BeforeEach
+    void createDeployment(@TempDir Path directory) {
+        deployment = DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+    }
+
+    @Test
+    void namesEachWrongFileKeyAndDisk() throws IOException {
+        assertThat(listLocalFailures()).isEmpty();
+        Files.writeString(deployment.getSettingsFile(), "[log]\nsegment_byte = 1\n");
+        Files.setPosixFilePermissions(
+                deployment.getMasterSecretFile("gateway-0"), PosixFilePermissions.fromString("rw-r--r--"));
+        Files.copy(
+                deployment.getSigningKeyFile("operator-1-1"),
+                deployment.getSigningKeyFile("operator-1-0"),
+                StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(
+                deployment.getTlsKeyFile("gateway-0"),
+                deployment.getTlsKeyFile("registry"),
+                StandardCopyOption.REPLACE_EXISTING);
+        Files.createSymbolicLink(
+                deployment.getDataDirectory("registry"), deployment.directory().resolve("unmounted"));
+        Path clusterFile = deployment.getClusterFile(1);
+        Files.writeString(clusterFile, Files.readString(clusterFile).replaceFirst("127\\.0\\.0\\.1", "other.invalid"));
+
+        assertThat(listLocalFailures())
+                .containsExactlyInAnyOrder(
+                        "files",
+                        "key custody",
+                        "keys of gateway-0",
+                        "keys of operator-1-0",
+                        "keys of registry",
+                        "data disk of registry");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, OK", "3600000, FAIL", "-3600000, FAIL"})
+    void comparesAServersClock(long offsetMs, Check.Level expectedLevel) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getResponseHeaders()
+                            .set(TelemetryServer.TIME_HEADER, String.valueOf(System.currentTimeMillis() + offsetMs));
+                    exchange.sendResponseHeaders(503, -1);
+                    exchange.close();
+                });
+        server.start();
+        try {
+            int port = server.getAddress().getPort();
+            Check clockCheck = new NetworkChecks(deployment)
+                    .listChecks(List.of(
+                            new RequiredLinks.Endpoint(Node.REGISTRY, "port", DeploymentPlan.LOOPBACK, port, port)))
+                    .getLast();
+            assertThat(clockCheck.runCheck().level()).isEqualTo(expectedLevel);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private List<String> listLocalFailures() {
+        return new LocalChecks(deployment)
+                .listChecks(new LocalCluster(deployment, false).listLocalNodes()).stream()
+                        .map(Check::runCheck)
+                        .filter(result -> result.level() != Check.Level.OK)
+                        .map(Check.Result::name)
+                        .toList();
+    }
+}
