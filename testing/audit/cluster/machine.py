@@ -51,6 +51,7 @@ class Machine:
 
     def save_disk(self) -> None:
         for index, directory in enumerate(self._disk_directories):
+            directory.mkdir(exist_ok=True)
             shutil.copytree(directory, self.control_directory / f"copy-{index}")
 
     def restore_disk(self) -> None:
