@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Deploys and upgrades an exchange in which every server holds its own keys. */
 final class SeparateHostsTest {
     private static final String[] NODE_NAMES = {
-        "registry", "registry-mirror", "gateway-0", "operator-1-0", "operator-1-1", "operator-1-2"
+        "registry", "registry-mirror", "gateway-0", "archive-0", "operator-1-0", "operator-1-1", "operator-1-2"
     };
 
     private SeparateHosts hosts;
@@ -41,7 +41,7 @@ final class SeparateHostsTest {
                 ADMINISTRATOR_NAME,
                 0,
                 "init --base-port 0 --epoch-s 2 --election-timeout-ms 300 --registry 127.0.0.2 --registry-mirror 127.0.0.3"
-                        + " --archives --gateways 127.0.0.4 --operators 127.0.1.1,127.0.1.2,127.0.1.3"
+                        + " --gateways 127.0.0.4 --operators 127.0.1.1,127.0.1.2,127.0.1.3"
                         + hosts.generateKeys(NODE_NAMES));
         hosts.installAndStart(NODE_NAMES);
     }
