@@ -2,7 +2,6 @@
 
 import argparse
 import multiprocessing
-import os
 import shutil
 import signal
 import sys
@@ -17,8 +16,6 @@ from audit.faults.handoff_matrix import split_handoff_cases
 from audit.faults.schedule import SCENARIO_WEIGHTS
 from audit.run import RunOptions, audit_cluster
 
-_CORES_PER_CLUSTER = 4
-
 
 def _parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("bin/audit", description=__doc__)
@@ -28,7 +25,7 @@ def _parse_arguments() -> argparse.Namespace:
     add_option("--faults", type=int, default=8, help="the minimum for all clusters together (default: 8)")
     add_option("--clusters", type=int, default=1, help="clusters in parallel, about 4 cores each (default: 1)")
     add_option("--operators", type=int, choices=(3, 4, 5), help="default: 3 for an odd seed, 5 for an even one")
-    add_option("--rate", type=int, help="requests a second for each cluster (default: 1000, or 300 with few cores)")
+    add_option("--rate", type=int, default=1000, help="requests a second for each cluster (default: 1000)")
     add_option("--scenario", action="append", choices=SCENARIO_WEIGHTS, help="only this scenario; repeatable")
     add_option("--timing", action="store_true", help="also check the time limits of P8 to P10, on an idle machine")
     add_option(
@@ -56,10 +53,6 @@ def run_audit() -> int:
     arguments, start_s = _parse_arguments(), time.monotonic()
     work_directory = Path(tempfile.mkdtemp(prefix="lucerna-audit-")).resolve()
     release = copy_release(arguments.build.resolve(), work_directory / "release")
-    core_count = len(os.sched_getaffinity(0))
-    has_few_cores = core_count < _CORES_PER_CLUSTER * arguments.clusters
-    # On two cores the start of a second cluster under load takes nearly the whole liveness timeout.
-    default_names = [name for name in SCENARIO_WEIGHTS if name != "upgrade_cluster" or core_count >= _CORES_PER_CLUSTER]
     case_groups = (
         [[]] * arguments.clusters if arguments.handoff_matrix is None else split_handoff_cases(arguments.handoff_matrix)
     )
@@ -72,8 +65,8 @@ def run_audit() -> int:
             seed=seed,
             operator_count=arguments.operators or (3 if seed % 2 else 5),
             fault_count=-(-arguments.faults // arguments.clusters),
-            scenario_names=arguments.scenario or default_names,
-            requests_per_second=arguments.rate or (300 if has_few_cores else 1000),
+            scenario_names=arguments.scenario or list(SCENARIO_WEIGHTS),
+            requests_per_second=arguments.rate,
             checks_timing=arguments.timing,
             handoff_cases=cases,
         )

@@ -18,6 +18,7 @@ from audit.cluster.server import Server
 
 EPOCH_S = 2
 GATEWAY_COUNT = 2
+SHARDS_PER_GATEWAY = 2
 MAX_GENERATION = 4
 
 # Below the ephemeral range, so that no other socket takes the port of a stopped server.
@@ -37,8 +38,8 @@ feed_history_bytes = 33_554_432
 """
 # The default replay limit exceeds a whole epoch of the audit's load, so it would never end an epoch early.
 _EARLY_CHECKPOINT_SETTING = "catch_up_replay_bytes = 16_384\n"
-# A run starts hundreds of JVMs, so these favor start-up. LUCERNA_SERVER_OPTIONS can override them.
-_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -Xmx2g -Dlucerna.warmup=false"
+# For the administrator's commands, which spend their time starting.
+_COMMAND_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData"
 
 
 def _reserve_port_block() -> socket.socket:
@@ -52,6 +53,14 @@ def _reserve_port_block() -> socket.socket:
             continue
         return reservation
     raise RuntimeError(f"no free block of ports in {_PORT_BLOCKS}")
+
+
+def _list_directions(links: Iterable[tuple[Server, Server]]) -> set[Direction]:
+    directions: set[Direction] = set()
+    for sender, receiver in links:
+        directions |= {((sender.name, port), True) for port in receiver.ports}
+        directions |= {((receiver.name, port), False) for port in sender.ports}
+    return directions
 
 
 def format_hosts(count: int) -> str:
@@ -122,14 +131,14 @@ class Deployment:
             "--epoch-s": EPOCH_S,
             "--operators": format_hosts(operator_count),
             "--gateways": format_hosts(GATEWAY_COUNT),
-            "--shards": 2,
+            "--shards": SHARDS_PER_GATEWAY,
         }
         completed = self._run_launcher("init", "--faucet", *(f"{name}={value}" for name, value in options.items()))
         if completed.returncode != 0:
             raise RuntimeError(f"lucerna init failed: {completed.stdout}")
 
     def _run_launcher(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        environment = os.environ | {"LUCERNA_JAVA_OPTIONS": _JAVA_OPTIONS, "LUCERNA_DIR": str(self.directory)}
+        environment = os.environ | {"LUCERNA_JAVA_OPTIONS": _COMMAND_OPTIONS, "LUCERNA_DIR": str(self.directory)}
         command = [str(self._release.launcher), *arguments]
         return subprocess.run(
             command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=120
@@ -146,7 +155,11 @@ class Deployment:
     ) -> Server:
         kinds = ("data",) if name == "registry" else ("data", "snapshots")
         machine = Machine(self._work_directory / "control" / name, [self.directory / kind / name for kind in kinds])
-        options = [_JAVA_OPTIONS, "-Dlucerna.cpu.placement=false", os.environ.get("LUCERNA_SERVER_OPTIONS", "")]
+        options = [
+            *self._release.read_server_options(arguments[0]),
+            "-Dlucerna.cpu.placement=false",
+            os.environ.get("LUCERNA_SERVER_OPTIONS", ""),
+        ]
         if redirects := self._relay.open_listeners(name, remote_ports):
             options.append("-Dlucerna.redirect.ports=" + ",".join(f"{old}={new}" for old, new in redirects.items()))
         environment = {
@@ -187,13 +200,14 @@ class Deployment:
 
     def block_traffic(self, links: Iterable[tuple[Server, Server]]) -> set[Direction]:
         """Blocks what each (sender, receiver) pair sends, whichever of the two connected. Returns the partition."""
-        partition: set[Direction] = set()
-        for sender, receiver in links:
-            partition |= {((sender.name, port), True) for port in receiver.ports}
-            partition |= {((receiver.name, port), False) for port in sender.ports}
+        partition = _list_directions(links)
         self._partitions.append(partition)
         self._relay.set_blocked(set().union(*self._partitions), should_reset=False)
         return partition
+
+    def cap_traffic(self, sender: Server, bytes_per_second: int) -> None:
+        """Limits what sender sends to all other servers together. 0 removes the limit."""
+        self._relay.set_cap(sender.name, _list_directions((sender, other) for other in self.servers), bytes_per_second)
 
     def heal_partition(self, partition: set[Direction], should_reset: bool) -> None:
         self._partitions.remove(partition)

@@ -2,8 +2,10 @@
 
 import contextlib
 import multiprocessing
+import random
 import select
 import socket
+import time
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 
@@ -11,6 +13,17 @@ from multiprocessing.connection import Connection
 Route = tuple[str, int]
 # A route, and whether the data flows toward the port.
 Direction = tuple[Route, bool]
+
+_CAP_INTERVAL_S = 0.005
+
+
+@dataclass
+class _Cap:
+    """A rate limit that several directions share. They are not read until what they last sent has had its time."""
+
+    directions: set[Direction]
+    bytes_per_second: int
+    busy_until_s: float = 0
 
 
 @dataclass
@@ -30,11 +43,14 @@ class _RelayLoop:
         self._listeners: dict[int, tuple[socket.socket, Route]] = {}
         self._streams: dict[int, _Stream] = {}
         self._blocked: set[Direction] = set()
+        self._caps: dict[str, _Cap] = {}
 
     def run_loop(self) -> None:
         self._poller.register(self._pipe, select.EPOLLIN)
         while True:
-            for descriptor, events in self._poller.poll():
+            for cap in self._caps.values():
+                self._forward_capped_data(cap)
+            for descriptor, events in self._poller.poll(_CAP_INTERVAL_S if self._caps else None):
                 if descriptor == self._pipe.fileno():
                     self._handle_command()
                 elif descriptor in self._listeners:
@@ -48,6 +64,13 @@ class _RelayLoop:
         match self._pipe.recv():
             case ("listen", routes):
                 self._pipe.send([self._open_listener(route) for route in routes])
+            case ("cap", name, directions, bytes_per_second):
+                self._caps.pop(name, None)
+                if bytes_per_second:
+                    self._caps[name] = _Cap(directions, bytes_per_second)
+                for stream in list(self._streams.values()):
+                    self._forward_data(stream)
+                self._pipe.send(None)
             case ("block", blocked, should_reset):
                 healed, self._blocked = self._blocked - blocked, blocked
                 for stream in list(self._streams.values()):
@@ -80,19 +103,34 @@ class _RelayLoop:
             self._poller.register(source, select.EPOLLIN | select.EPOLLOUT | select.EPOLLET)
 
     def _forward_data(self, stream: _Stream) -> None:
-        if stream.direction in self._blocked:
-            return
+        if not any(stream.direction in cap.directions for cap in self._caps.values()):
+            self._copy_data(stream)
+
+    def _forward_capped_data(self, cap: _Cap) -> None:
+        streams = [stream for stream in self._streams.values() if stream.direction in cap.directions]
+        now_s = time.monotonic()
+        for stream in random.sample(streams, len(streams)):
+            if cap.busy_until_s < now_s + _CAP_INTERVAL_S:
+                cap.busy_until_s = max(cap.busy_until_s, now_s) + self._copy_data(stream) / cap.bytes_per_second
+
+    def _copy_data(self, stream: _Stream) -> int:
+        """Returns the number of bytes sent."""
+        byte_count = 0
+        if stream.direction in self._blocked or stream.source.fileno() < 0:
+            return byte_count
         try:
             while True:
                 stream.unsent = stream.unsent or stream.source.recv(1 << 16)
                 if not stream.unsent:
                     break
-                stream.unsent = stream.unsent[stream.destination.send(stream.unsent) :]
+                sent_count = stream.destination.send(stream.unsent)
+                stream.unsent, byte_count = stream.unsent[sent_count:], byte_count + sent_count
         except BlockingIOError:
-            return
+            return byte_count
         except OSError:
             pass
         self._close_stream(stream)
+        return byte_count
 
     def _close_stream(self, stream: _Stream) -> None:
         for endpoint in (stream.source, stream.destination):
@@ -121,6 +159,10 @@ class Relay:
     def set_blocked(self, blocked: set[Direction], should_reset: bool) -> None:
         """With should_reset, connections that become unblocked are closed and lose their data in flight."""
         self._pipe.send(("block", blocked, should_reset))
+        self._pipe.recv()
+
+    def set_cap(self, name: str, directions: set[Direction], bytes_per_second: int) -> None:
+        self._pipe.send(("cap", name, directions, bytes_per_second))
         self._pipe.recv()
 
     def close(self) -> None:

@@ -1,5 +1,6 @@
 """A private copy of the build under test, which later changes to the checkout cannot affect."""
 
+import re
 import shutil
 import subprocess
 from dataclasses import dataclass
@@ -11,11 +12,18 @@ class Release:
     launcher: Path
     interposer: Path
 
+    def read_server_options(self, kind: str) -> list[str]:
+        """Returns the JVM options of a server's systemd unit, less those that claim its whole heap at the start."""
+        unit = next((self.launcher.parents[1] / "deploy/systemd").glob(f"lucerna-{kind}*.service"))
+        options = re.findall(r'LUCERNA_JAVA_OPTIONS=([^"]*)', unit.read_text())[0].split()
+        return [option for option in options if not option.startswith(("-Xms", "-XX:+AlwaysPreTouch"))]
+
 
 def copy_release(build: Path, destination: Path) -> Release:
     """build is a checkout, which is compiled if necessary, or an unpacked distribution."""
     subprocess.run([build / "bin/lucerna", "--version"], check=True, stdout=subprocess.DEVNULL)
     shutil.copytree(build / "bin", destination / "bin")
+    shutil.copytree(build / "deploy/systemd", destination / "deploy/systemd")
     (destination / "lib").mkdir()
     jar = next(path for path in (build / "lib/lucerna.jar", build / "clients/cli/target/lucerna.jar") if path.exists())
     shutil.copy(jar, destination / "lib")

@@ -50,6 +50,7 @@ _CASES = [
     *[HandoffCase("none", "boundary", True)] * 3,
     HandoffCase("kill_green", "announced", False),
     HandoffCase("slow_green", "announced", False),
+    HandoffCase("isolate_green_from_gateways", "announced", False),
     HandoffCase("diverge_green", "announced", False),
     HandoffCase("kill_green", "blue_sealed", False),
     HandoffCase("partition_clusters", "boundary", False),
@@ -173,6 +174,8 @@ class HandoffMatrix:
                 return injector.kill_processes(green if target == "green" else [self._deployment.registry])
             case ["slow", "green"]:
                 return injector.delay_syncs(green, 600_000)
+            case ["isolate", "green", "from", "gateways"]:
+                return injector.isolate_from_gateways(green)
             case ["diverge", "green"]:
                 return self._run_divergent_build(green)
             case ["partition", "clusters"]:

@@ -52,6 +52,31 @@ class Injector:
             server.send_signal(signal.SIGCONT)
 
     @contextlib.asynccontextmanager
+    async def throttle_processes(self, servers: list[Server]) -> AsyncIterator[None]:
+        """The servers run for 8 ms in every 80, as under a CPU quota."""
+
+        async def repeat_pauses() -> None:
+            while not ended.is_set():
+                async with self.pause_processes(servers):
+                    await asyncio.sleep(0.072)
+                await asyncio.sleep(0.008)
+
+        ended = asyncio.Event()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(repeat_pauses())
+            yield
+            ended.set()
+
+    @contextlib.asynccontextmanager
+    async def cap_links(self, servers: list[Server]) -> AsyncIterator[None]:
+        """Each server sends less than a leader needs at the default rate."""
+        for server in servers:
+            self._deployment.cap_traffic(server, 100_000)
+        yield
+        for server in servers:
+            self._deployment.cap_traffic(server, 0)
+
+    @contextlib.asynccontextmanager
     async def cut_power(self, servers: list[Server]) -> AsyncIterator[None]:
         """Tears the writes in flight and drops the unsynced ones. Other servers see no connection close."""
         async with contextlib.AsyncExitStack() as stack:
@@ -153,6 +178,15 @@ class Injector:
     def isolate_each_server(self, servers: list[Server]) -> AbstractAsyncContextManager[None]:
         """Separates the servers from each other and from the other operators. Gateways still reach them."""
         return self.block_links(list_links(servers, self._deployment.operators))
+
+    def isolate_from_gateways(self, servers: list[Server]) -> AbstractAsyncContextManager[None]:
+        """Blocks one direction or both. The other operators still reach the servers."""
+        outbound = list(itertools.product(servers, self._deployment.gateways))
+        inbound = list(itertools.product(self._deployment.gateways, servers))
+        return self.block_links(self._generator.choice((outbound, inbound, outbound + inbound)))
+
+    def isolate_from_one_gateway(self, servers: list[Server]) -> AbstractAsyncContextManager[None]:
+        return self.block_links(list_links(servers, [self._generator.choice(self._deployment.gateways)]))
 
     def block_outbound(self, servers: list[Server]) -> AbstractAsyncContextManager[None]:
         return self.block_links(itertools.product(servers, self._list_others(servers)))

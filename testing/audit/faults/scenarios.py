@@ -7,7 +7,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable
 
-from audit.cluster.deployment import EPOCH_S
+from audit.cluster.deployment import EPOCH_S, GATEWAY_COUNT, SHARDS_PER_GATEWAY
 from audit.cluster.server import Server
 from audit.context import Context
 from audit.faults.primitives import Fault, Injector, list_links
@@ -15,6 +15,8 @@ from audit.faults.sampling import ShuffledCycle
 
 _NOTIFICATION_LIMIT_S = 1.0
 _FAILOVER_LIMIT_S = 1.0
+_HANDOVER_GAP_LIMIT_S = 0.5
+_HANDOVER_LIMIT_S = 2.0
 
 
 class Scenarios:
@@ -112,6 +114,43 @@ class Scenarios:
             await self._context.wait_for_acknowledgment("with a faulty minority")
             await self.hold_fault()
             self.check_acknowledgment_gap("P8", start_s, _FAILOVER_LIMIT_S)
+
+    async def degrade_leader(self) -> None:
+        """P8: a leader that keeps its majority, but serves clients badly, must hand over."""
+        injector = self.injector
+        faults: list[Fault] = [
+            injector.isolate_from_gateways,
+            injector.isolate_from_one_gateway,
+            injector.throttle_processes,
+            injector.cap_links,
+        ]
+        for fault in self._generator.sample(faults, 2):
+            await self._wait_for_equal_operators()
+            leader, *followers = await self.order_operators(self._deployment.operators, is_leader_first=True)
+            start_s = time.monotonic()
+            async with injector.inject_fault(fault, [leader]):
+                async with self._context.require_completion("P8", f"a successor of server={leader.name}"):
+                    while "LEADER" not in [(await server.fetch_status()).get("role") for server in followers]:
+                        await asyncio.sleep(0.05)
+                duration_s = time.monotonic() - start_s
+                self._history.log_event(f"  handover after duration_ms={duration_s * 1000:.0f}")
+                if self._context.checks_timing and duration_s > _HANDOVER_LIMIT_S:
+                    self._history.report_violation("P8", f"a degraded leader was kept for duration_s={duration_s:.3f}")
+                await self._context.wait_for_acknowledgment("after a handover")
+                self.check_acknowledgment_gap("P8", start_s, _HANDOVER_GAP_LIMIT_S)
+                async with self._context.require_completion("P8", f"an unhealthy server={leader.name}"):
+                    while fault == injector.isolate_from_gateways and await leader.is_healthy():
+                        await asyncio.sleep(0.1)
+
+    async def _wait_for_equal_operators(self) -> None:
+        """Waits until every operator has reached every shard for the second after which it offers to lead."""
+        async with self._context.require_completion("P8", "operators that reach every gateway shard"):
+            for server in self._deployment.operators:
+                while (await server.fetch_status()).get("service", {}).get(
+                    "reachedShardCount"
+                ) != GATEWAY_COUNT * SHARDS_PER_GATEWAY:
+                    await asyncio.sleep(0.1)
+        await asyncio.sleep(1.1)
 
     async def fail_majority(self) -> None:
         operators = await self._prepare_operators()

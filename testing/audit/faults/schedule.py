@@ -11,6 +11,7 @@ from audit.faults.upgrades import Upgrades
 # The number of times that each scenario runs in one cycle.
 SCENARIO_WEIGHTS = {
     "fail_minority": 5,
+    "degrade_leader": 2,
     "fail_majority": 1,
     "stall_majority": 1,
     "cut_all_power": 1,
@@ -24,6 +25,8 @@ SCENARIO_WEIGHTS = {
     "degrade_all_operators": 1,
     "upgrade_cluster": 2,
 }
+# Even the shortest run has a failover, a handover and an upgrade.
+_FIRST_SCENARIOS = ("isolate_leader_with_gateway", "degrade_leader", "upgrade_cluster")
 
 
 async def inject_faults(context: Context, fault_count: int, names: list[str]) -> None:
@@ -32,7 +35,7 @@ async def inject_faults(context: Context, fault_count: int, names: list[str]) ->
     scenarios = Scenarios(context, generator)
     upgrades = Upgrades(context, generator, scenarios)
     # Each scenario runs once before any runs again, so that a short run has the widest coverage.
-    first_names = generator.sample(names, len(names))
+    first_names = sorted(generator.sample(names, len(names)), key=_FIRST_SCENARIOS.__contains__)
     cycle = ShuffledCycle(generator, [name for name in names for _ in range(SCENARIO_WEIGHTS[name])])
     while history.faults.total() < fault_count:
         name = first_names.pop() if first_names else cycle.draw_option()

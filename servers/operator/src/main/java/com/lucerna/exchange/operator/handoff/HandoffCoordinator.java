@@ -44,6 +44,10 @@ public final class HandoffCoordinator implements EpochEnder {
     private long requestedEpoch;
     private long postponedEpoch;
     private long postponementStartMs;
+
+    /** The log time until which green counts as too slow, because its lag was over the limit shortly before. */
+    private long unsteadyUntilMs;
+
     private long lastPauseUs;
     private String lastAbortReason = "";
 
@@ -75,6 +79,7 @@ public final class HandoffCoordinator implements EpochEnder {
     public boolean advanceHandoff(long nowNs) {
         replica.observeActiveGeneration(Math.max(candidates.getActiveSuccessor(), registry.getConfirmedGeneration()));
         replica.observeActiveGeneration(snapshots.getStatus().successorGeneration());
+        observeLag();
         if (!appender.isActiveLeader()) {
             return false;
         }
@@ -91,6 +96,16 @@ public final class HandoffCoordinator implements EpochEnder {
         }
         return state.getEpoch() >= state.getPlan().handoffEpoch()
                 && appendAbort("the handoff epoch had begun before the announcement was logged");
+    }
+
+    /** A green with slow syncs has a small lag just after each sync, so one sample does not show that it keeps up. */
+    private void observeLag() {
+        ClusterState state = replica.getCommittedState();
+        CandidateProgress report =
+                state.getPhase() == HandoffPhase.ANNOUNCED ? candidates.findReadyReport(state.getPlan()) : null;
+        if (report != null && state.getTimeMs() - report.verifiedTimeMs >= settings.handoffMaxLagMs()) {
+            unsteadyUntilMs = state.getTimeMs() + settings.handoffMaxLagMs();
+        }
     }
 
     private boolean decideOutcome(ClusterState state, long nowNs) {
@@ -150,21 +165,22 @@ public final class HandoffCoordinator implements EpochEnder {
                 MAX_POSTPONEMENT_MS,
                 (replica.getOutlook().getNextEpochEndMs(postponementStartMs) - postponementStartMs) / 2);
         return waitedMs < maxWaitMs
-                && getLagMs(timeMs)
-                        >= INITIAL_LAG_LIMIT_MS
-                                + (settings.handoffMaxLagMs() - INITIAL_LAG_LIMIT_MS) * waitedMs / maxWaitMs;
+                && (timeMs < unsteadyUntilMs
+                        || getLagMs(timeMs)
+                                >= INITIAL_LAG_LIMIT_MS
+                                        + (settings.handoffMaxLagMs() - INITIAL_LAG_LIMIT_MS) * waitedMs / maxWaitMs);
     }
 
     @Override
     public boolean endEpoch(long timeMs) {
         if (isLastEpoch()) {
             long lagMs = getLagMs(timeMs);
-            if (lagMs < settings.handoffMaxLagMs()) {
+            if (lagMs < settings.handoffMaxLagMs() && timeMs >= unsteadyUntilMs) {
                 return appendSeal(timeMs, lagMs);
             }
             String reason = lagMs == NO_REPORT
                     ? "the new cluster has no leader that reproduced a state digest and reaches the gateways"
-                    : "the new cluster had lagMs=" + lagMs;
+                    : "the new cluster's lagMs=" + lagMs + " had not stayed under " + settings.handoffMaxLagMs();
             if (!appendAbort(reason)) {
                 return false;
             }

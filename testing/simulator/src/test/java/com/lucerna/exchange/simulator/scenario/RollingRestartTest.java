@@ -7,7 +7,7 @@ import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import org.junit.jupiter.api.Test;
 
-/** The time limits of a rolling restart, which a test on real processes cannot assert. */
+/** A rolling restart with a limit on the gap, which a test on real processes cannot assert. */
 class RollingRestartTest {
     @Test
     void gatewaysRestartWithoutARefusalOrAnUnknownOutcome() {

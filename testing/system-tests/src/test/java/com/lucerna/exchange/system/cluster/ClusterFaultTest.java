@@ -149,6 +149,17 @@ class ClusterFaultTest {
     }
 
     @Test
+    void rollingRestartOfOperatorsRefusesNothing() {
+        for (Node operator : List.of(followers.getFirst(), leader, followers.getLast())) {
+            cluster.stopNodes(List.of(operator));
+            exchange.waitUntilRecovered();
+        }
+        traders.forEach(RecordingTrader::checkUninterruptedService);
+        traders.forEach(RecordingTrader::close);
+        traders = List.of();
+    }
+
+    @Test
     void clientsMoveAwayFromAKilledGateway() {
         cluster.killNode(Node.ofGateway(0));
     }

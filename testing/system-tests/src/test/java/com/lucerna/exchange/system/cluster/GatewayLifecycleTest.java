@@ -6,6 +6,7 @@ import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderRequest;
@@ -57,8 +58,12 @@ class GatewayLifecycleTest {
         return exchange.connectClient(options.withSlot(1).withCancelOnDisconnect(true));
     }
 
+    /** Takes the first answer, so an unknown outcome fails as a refusal does. */
     private static long placeOrder(ExchangeClient client, Side side, long priceTicks) {
-        CommandResult result = client.placeOrder(new OrderRequest().setLimit(MARKET_ID, side, priceTicks, 1));
+        CommandResult result = client.submit(
+                        new Commands().placeOrder(new OrderRequest().setLimit(MARKET_ID, side, priceTicks, 1)))
+                .getFirst()
+                .join();
         assertThat(result.code()).isEqualTo(ResultCode.OK);
         return result.orderId();
     }
@@ -69,7 +74,7 @@ class GatewayLifecycleTest {
     }
 
     @Test
-    void rollingRestartLosesNoOrderAndNoEvent() {
+    void rollingRestartRefusesNothingAndLosesNoOrderOrEvent() {
         try (ExchangeClient trader = exchange.connectNewTrader();
                 ExchangeClient client = connectWithCancelOnDisconnect(trader, 2)) {
             var feedOrderCount = new AtomicInteger();

@@ -37,6 +37,7 @@ final class RecordingTrader implements AutoCloseable {
     private final AtomicInteger sentCount = new AtomicInteger();
     private final AtomicInteger lastAcceptedNumber = new AtomicInteger(-1);
     private final AtomicInteger lastRefusedNumber = new AtomicInteger(-1);
+    private final AtomicInteger unknownCount = new AtomicInteger();
     private volatile boolean isStopped;
 
     RecordingTrader(ExchangeClient client) {
@@ -87,6 +88,18 @@ final class RecordingTrader implements AutoCloseable {
         assertThat(openNumbers).as("P2, P4, P10: the open orders").isEqualTo(expectedNumbers);
     }
 
+    /** As {@link #checkPromises}, and requires that every order was accepted with its first answer. */
+    void checkUninterruptedService() {
+        waitForAcceptance();
+        checkPromises();
+        assertThat(failures.values().stream().map(Throwable::getMessage).distinct())
+                .as("P8: refusals")
+                .isEmpty();
+        assertThat(unknownCount).as("P8: unknown outcomes").hasValue(0);
+        assertThat(results.values().stream().map(CommandResult::code).distinct())
+                .containsOnly(ResultCode.OK);
+    }
+
     @Override
     public void close() {
         stopPlacing();
@@ -121,6 +134,7 @@ final class RecordingTrader implements AutoCloseable {
     private void recordOutcome(int number, CompletableFuture<CommandResult> outcome) {
         var _ = outcome.whenComplete((result, failure) -> {
             if (failure instanceof ExchangeException.OutcomeUnknown unknown) {
+                unknownCount.incrementAndGet();
                 recordOutcome(number, unknown.getFinalOutcome());
             } else if (failure != null) {
                 failures.put(number, failure);

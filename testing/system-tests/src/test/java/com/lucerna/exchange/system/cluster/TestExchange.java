@@ -8,7 +8,6 @@ import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.Scope;
-import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -29,7 +28,7 @@ import java.util.Set;
 public final class TestExchange implements AutoCloseable {
     public static final int MARKET_ID = 1;
     public static final long PRICE_TICKS = 100_000;
-    /** Long enough for a slow machine with two cores; no test measures time. */
+    /** For the start and the recovery of servers on a slow machine with two cores. */
     public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     /** Overrides the cheap options that the pom gives the servers of these tests. */
@@ -47,7 +46,7 @@ public final class TestExchange implements AutoCloseable {
     private int nextAccountId = 10;
 
     public TestExchange(Path directory, long epochLengthMs) {
-        DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs).withElectionTimeoutMs(300);
+        DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs);
         cluster = LocalCluster.create(directory, plan);
     }
 
@@ -86,11 +85,9 @@ public final class TestExchange implements AutoCloseable {
         return connectClient(createOptions(keyId));
     }
 
-    /** Returns a client whose blocking calls outlast any slow moment of the machine. */
+    /** Returns a client with the SDK's defaults, so a refusal fails the call. */
     public ExchangeClient connectClient(SessionOptions options) {
-        return ExchangeClient.connect(
-                        options, getDeployment().getAuthorityCertificateFile(), new SessionListener() {}, TIMEOUT)
-                .enableResubmission();
+        return ExchangeClient.connect(options, getDeployment().getAuthorityCertificateFile());
     }
 
     private SessionOptions createOptions(int keyId) {
