@@ -57,6 +57,7 @@ public final class ExchangeSession {
     private boolean isFlushScheduled;
     private int accountId;
     private long logTimeOffsetMs;
+    private long loginTimeMs;
     private long lastSendMs;
     private long lastReceiveMs;
     /** The later of the last reply received and the last time at which the gateway owed no reply. */
@@ -291,6 +292,9 @@ public final class ExchangeSession {
                 // The window is full of requests whose outcome is unknown.
                 requests.refuseUnsent(nowMs - options.holdTimeoutMs(), Refusal.NO_MAJORITY);
             }
+            // A gateway times a resent request from its new arrival, which would leave it unanswered for too long
+            // (P10).
+            requests.reportSentAsUnknown(Math.min(loginTimeMs - 1, nowMs - options.holdTimeoutMs()));
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
             }
@@ -316,6 +320,7 @@ public final class ExchangeSession {
             return;
         }
         accountId = reply.accountId();
+        loginTimeMs = group.getNowMs();
         lastReceiveMs = group.getNowMs();
         silenceStartMs = lastReceiveMs;
         logTimeOffsetMs = reply.timeMs() - lastReceiveMs;
