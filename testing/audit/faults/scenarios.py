@@ -150,6 +150,10 @@ class Scenarios:
                     "reachedShardCount"
                 ) != GATEWAY_COUNT * SHARDS_PER_GATEWAY:
                     await asyncio.sleep(0.1)
+            # Leaders that are all slow in turn look like overload, in which none is tried twice.
+            _, *followers = await self.order_operators(self._deployment.operators, is_leader_first=True)
+            while all(["serve clients better" in str(await server.fetch_status()) for server in followers]):
+                await asyncio.sleep(0.1)
         await asyncio.sleep(1.1)
 
     async def fail_majority(self) -> None:

@@ -109,7 +109,7 @@ public final class FitnessMonitor {
         SuccessorChooser.Choice choice = chooser.chooseSuccessor(own, peers, elapsedNs);
         if (choice != null && raft.isVoter(choice.successorId())) {
             LOG.warn("Handing over to operator id={}, because this operator {}", choice.successorId(), choice.reason());
-            failure.recordFailure(Math.max(meanDelayNs, own.serviceDelayNs()), lastSampleNs);
+            failure.recordFailure(own.serviceDelayNs(), lastSampleNs);
             raft.transferLeadership(choice.successorId(), choice.reason());
         }
     }

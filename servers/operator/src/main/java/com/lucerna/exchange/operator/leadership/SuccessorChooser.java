@@ -39,7 +39,8 @@ final class SuccessorChooser {
         int fasterId = findBest(
                 peers,
                 peer -> peer.reachedShardCount() >= own.reachedShardCount()
-                        && isMuchSlower(own.serviceDelayNs(), peer.getExpectedDelayNs()));
+                        && isMuchSlower(own.serviceDelayNs(), peer.serviceDelayNs())
+                        && !isMuchSlower(peer.failedDelayNs(), peer.serviceDelayNs()));
         unreachedNs = addEvidence(unreachedNs, widerId, elapsedNs);
         slowNs = addEvidence(slowNs, fasterId, elapsedNs);
 
@@ -66,10 +67,12 @@ final class SuccessorChooser {
 
     /**
      * Every operator misses a failed gateway, but their reports of that are up to two status intervals apart. If the peer is
-     * slow too, as on starved CPUs, this operator's silence is probably a stall of the kind that the peer has as well.
+     * slow too, or was as the leader, this operator's silence is probably a stall of the kind that the peer has as well.
      */
     private long getRequiredUnreachedNs(Fitness peer) {
-        return 2 * ServingStatus.INTERVAL_NS + timeoutNs / 2 + 16 * Math.max(0, peer.serviceDelayNs() - timeoutNs / 4);
+        return 2 * ServingStatus.INTERVAL_NS
+                + timeoutNs / 2
+                + 16 * Math.max(0, peer.getExpectedDelayNs() - timeoutNs / 4);
     }
 
     /** An operator that has just handed over gets leadership back only for a large gain, or overload would rotate it. */

@@ -39,7 +39,7 @@ public final class Host {
         return sentBytes;
     }
 
-    /** Queues a segment for the network interface, and returns how long it takes to leave. */
+    /** Queues a packet for the network interface, and returns how long it takes to leave. */
     long reserveTransmissionNs(long byteCount) {
         sentBytes += byteCount;
         if (maxBytesPerSecond == 0) {

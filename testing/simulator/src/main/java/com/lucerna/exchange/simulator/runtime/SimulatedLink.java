@@ -24,6 +24,9 @@ final class SimulatedLink implements Link {
     private static final long MAX_RETRANSMISSION_MS = 50;
     private static final int RECEIVE_OFFSET = 12;
 
+    /** Small, because the simulated load and caps are a thousandth of real ones. */
+    private static final int PACKET_BYTES = 128;
+
     /** The frames of one flush; {@code isFinal} marks the end of the stream. */
     private record Segment(List<byte[]> frames, boolean isFinal, long arrivalNs, long sentMs) {}
 
@@ -155,19 +158,26 @@ final class SimulatedLink implements Link {
         }
     }
 
-    /** A connection has one segment in its host's queue at a time, so connections share a capped interface. */
     private void passInterface() {
         Segment segment = inFlight.peek();
         long byteCount = 0;
         for (byte[] frame : segment == null ? List.<byte[]>of() : segment.frames()) {
             byteCount += frame.length;
         }
-        long delayNs = getLocalHost().reserveTransmissionNs(byteCount);
-        if (delayNs == 0) {
-            deliverSegment();
-        } else {
-            scheduler.scheduleAtNs(scheduler.getNowNs() + delayNs, this::deliverSegment);
+        sendPackets(byteCount);
+    }
+
+    /** A connection has one packet in its host's queue at a time, so connections share a capped interface. */
+    private void sendPackets(long byteCount) {
+        for (long sentBytes = 0; sentBytes < byteCount; sentBytes += PACKET_BYTES) {
+            long unsentBytes = byteCount - sentBytes;
+            long delayNs = getLocalHost().reserveTransmissionNs(Math.min(unsentBytes, PACKET_BYTES));
+            if (delayNs > 0) {
+                scheduler.scheduleAtNs(scheduler.getNowNs() + delayNs, () -> sendPackets(unsentBytes - PACKET_BYTES));
+                return;
+            }
         }
+        deliverSegment();
     }
 
     private void deliverSegment() {
