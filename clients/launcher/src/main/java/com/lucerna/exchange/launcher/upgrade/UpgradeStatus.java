@@ -122,7 +122,8 @@ public record UpgradeStatus(
         if (!progress.hasReproducedDigest()) {
             return Stage.AWAITING_DIGEST;
         }
-        if (progress.missingShardCount() > 0) {
+        // Gateways disconnect from an aborted cluster until it is announced again.
+        if (progress.missingShardCount() > 0 && phase != HandoffPhase.ABORTED) {
             return Stage.AWAITING_GATEWAYS;
         }
         return phase == HandoffPhase.ABORTED ? Stage.ABORTED : Stage.READY;
