@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.replay;
 import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.service.Futures;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.snapshot.format.MemoryMaintainer;
@@ -18,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -109,7 +109,7 @@ final class Replayer {
         }
         var prefetcher = new BacklogPrefetcher();
         while (mismatch == null) {
-            EntryGroup group = awaitGroup(reading.remove());
+            EntryGroup group = Futures.awaitResult(reading.remove());
             if (group.getSteps().isEmpty()) {
                 break;
             }
@@ -117,21 +117,13 @@ final class Replayer {
             hashing.add(hashStage.apply(group));
             boolean hasEndedEpoch = group.hasEndedEpoch();
             while (hashing.size() > (hasEndedEpoch ? 0 : MAX_UNHASHED_GROUP_COUNT)) {
-                reading.add(readStage.apply(awaitGroup(hashing.remove())));
+                reading.add(readStage.apply(Futures.awaitResult(hashing.remove())));
             }
             if (hasEndedEpoch && mismatch == null) {
                 mismatch = checkEpoch(machine, chain);
             }
         }
-        hashing.forEach(Replayer::awaitGroup);
-    }
-
-    private static EntryGroup awaitGroup(CompletableFuture<EntryGroup> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
+        hashing.forEach(Futures::awaitResult);
     }
 
     private EntryGroup hashOutputs(EntryGroup group, OutputChain chain, Observer observer) {
