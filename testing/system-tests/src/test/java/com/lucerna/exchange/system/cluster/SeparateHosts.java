@@ -85,7 +85,7 @@ public final class SeparateHosts implements AutoCloseable {
                 .computeFingerprint();
     }
 
-    /** Creates and starts generation 2, whose operators generate their keys, and waits until it can be announced. */
+    /** Creates and starts generation 2, whose operators generate their keys. */
     public void startSecondGeneration() {
         String[] nodeNames = {"operator-2-0", "operator-2-1", "operator-2-2"};
         runCommand(
@@ -93,7 +93,6 @@ public final class SeparateHosts implements AutoCloseable {
                 0,
                 "upgrade start --hosts 127.0.2.1,127.0.2.2,127.0.2.3" + generateKeys(nodeNames));
         installAndStart(nodeNames);
-        waitForStage(UpgradeStatus.Stage.READY);
     }
 
     public void completeUpgrade() {
@@ -127,7 +126,7 @@ public final class SeparateHosts implements AutoCloseable {
         clustersByNodeName.values().forEach(LocalCluster::close);
     }
 
-    private void waitForStage(UpgradeStatus.Stage stage) {
+    public void waitForStage(UpgradeStatus.Stage stage) {
         var upgrade = new Upgrade(getCluster(Deployment.ADMINISTRATOR_NAME));
         Waits.waitUntil("the upgrade is " + stage, TestExchange.TIMEOUT, () -> {
             UpgradeStatus status = upgrade.getStatus(2);

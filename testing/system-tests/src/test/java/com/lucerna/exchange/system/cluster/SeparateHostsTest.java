@@ -9,6 +9,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
 import com.lucerna.exchange.registry.HttpJournal;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryTls;
@@ -65,6 +66,11 @@ final class SeparateHostsTest {
         checkForgedCertificatesAreRejected();
 
         hosts.startSecondGeneration();
+        hosts.runCommand("gateway-0", 0, "host install " + hosts.getBundle("gateway-0"));
+        assertThat(hosts.runCommand("gateway-0", 0, "doctor"))
+                .contains("OK   link to operator-2-2 host=127.0.2.3 feed_port");
+        hosts.waitForStage(UpgradeStatus.Stage.READY);
+
         Deployment administrator = hosts.loadDeployment(ADMINISTRATOR_NAME);
         Files.copy(
                 hosts.loadDeployment("operator-1-2").getSigningKeyFile("operator-1-2"),
@@ -73,9 +79,6 @@ final class SeparateHostsTest {
         assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade announce --epoch 1000"))
                 .contains("NOT_APPROVED", "operatorIds=[2]");
 
-        hosts.runCommand("gateway-0", 0, "host install " + hosts.getBundle("gateway-0"));
-        assertThat(hosts.runCommand("gateway-0", 0, "doctor"))
-                .contains("OK   link to operator-2-2 host=127.0.2.3 feed_port");
         hosts.runCommand(
                 "operator-1-0",
                 0,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.upgrade.UpgradeStatus;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.system.cluster.SeparateHosts;
 import java.io.IOException;
@@ -64,6 +65,7 @@ final class KeyCustodyUpgradeTest {
             hosts.getCluster("registry").setLauncher(Node.REGISTRY, JavaLauncher.forThisBuild());
             hosts.startServers("registry", "registry-mirror");
             hosts.startSecondGeneration();
+            hosts.waitForStage(UpgradeStatus.Stage.READY);
             hosts.completeUpgrade();
 
             assertThat(hosts.postForgedCheckpoint(1)).isEqualTo(RefusalCode.WRONG_CLUSTER);
