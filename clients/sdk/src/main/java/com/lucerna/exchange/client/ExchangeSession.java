@@ -50,7 +50,7 @@ public final class ExchangeSession {
     private final PendingReads reads;
     private final Subscriptions subscriptions;
     private @Nullable ExchangeSession marketData;
-    private boolean isOnline;
+
     private long lastReadId;
     private boolean hasLoggedIn;
     private boolean isClosed;
@@ -77,11 +77,7 @@ public final class ExchangeSession {
     /** Goes online at the next gateway, or moves there if it is online. */
     public void connect() {
         if (!isClosed) {
-            isOnline = true;
             connector.preferNextGateway();
-            if (marketData != null) {
-                marketData.connect();
-            }
         }
     }
 
@@ -141,8 +137,13 @@ public final class ExchangeSession {
         marketData = group.createSession(
                 options.withSlot(Limits.FIRST_MARKET_DATA_SLOT + options.slot()).withCancelOnDisconnect(false),
                 new MarketDataListener(listener, this::handleMarketDataFailure));
-        if (isOnline) {
-            marketData.connect();
+        moveMarketData();
+    }
+
+    /** Only requests reveal a gateway that is frozen or cut off, so the market data follows them to each new gateway. */
+    private void moveMarketData() {
+        if (marketData != null && isConnected()) {
+            marketData.connector.preferGateway(getGatewayIndex());
         }
     }
 
@@ -183,7 +184,7 @@ public final class ExchangeSession {
      * This is how a test stages a lost or a silent connection.
      */
     public @Nullable Link detachLink() {
-        isOnline = false;
+
         if (marketData != null) {
             marketData.logOut();
         }
@@ -329,6 +330,7 @@ public final class ExchangeSession {
         reads.resendAll(link);
         subscriptions.resendAll(link);
         scheduleFlush();
+        moveMarketData();
         listener.onLogin(reply);
     }
 

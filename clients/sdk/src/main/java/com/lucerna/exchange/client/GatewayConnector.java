@@ -97,6 +97,14 @@ final class GatewayConnector implements LinkListener {
         }
     }
 
+    /** Makes the gateway at {@code gatewayIndex} of the options the preferred one, and moves there unless it is in use. */
+    void preferGateway(int gatewayIndex) {
+        preferredIndex = gatewayOrder.indexOf(gatewayIndex);
+        if (established == null || orderIndex != preferredIndex) {
+            moveTo(preferredIndex);
+        }
+    }
+
     /** Starts on the next gateway, unless an attempt is under way. */
     private void startConnecting() {
         if (!isConnecting) {

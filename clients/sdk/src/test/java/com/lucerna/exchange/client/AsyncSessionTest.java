@@ -234,6 +234,21 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void marketStreamsLeaveAFrozenGatewayWithTheRequests() {
+        answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 7);
+        ScriptedLink frozenFeedLink = answerLogin(LoginStatus.ACCEPTED, 0);
+        submitCancels(1);
+        advanceTime(2_100);
+        ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
+        ScriptedLink feedLink = answerLogin(LoginStatus.ACCEPTED, 0);
+
+        assertThat(feedLink.address).isEqualTo(orderLink.address).isNotEqualTo(frozenFeedLink.address);
+        assertThat(frozenFeedLink.isOpen()).isFalse();
+        assertThat(acceptSubscription(feedLink)).isEqualTo(7);
+    }
+
+    @Test
     void tradesOnWhenTheMarketDataLoginFails() {
         ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
         session.getSession().subscribe(FeedKind.MARKET, 3, 0);
