@@ -38,9 +38,6 @@ public interface Link {
     /** Stops or resumes the delivery of frames, which applies TCP backpressure to the peer. */
     void setReadEnabled(boolean isEnabled);
 
-    /** Asks that one poll read at most {@code maxBytes} from this link, so that its backlog delays the others less. */
-    default void limitReadBytes(int maxBytes) {}
-
     boolean isOpen();
 
     /** Returns the identity in the peer's certificate. Valid from {@code onOpen}. */

@@ -60,7 +60,7 @@ final class TlsLink extends Selectable implements Link {
     private @Nullable ByteQueue output;
     private boolean isReadEnabled = true;
     private boolean isReadPending;
-    private int maxReadBytes = LinkBuffers.TRANSFER_BYTES;
+
     private boolean isSocketFull;
     private boolean hasWriteFailed;
 
@@ -201,11 +201,6 @@ final class TlsLink extends Selectable implements Link {
         }
         // The epoll interest is withdrawn only if input arrives meanwhile, which saves two system calls otherwise.
         isReadEnabled = isEnabled;
-    }
-
-    @Override
-    public void limitReadBytes(int maxBytes) {
-        maxReadBytes = Math.clamp(maxBytes, 1, LinkBuffers.TRANSFER_BYTES);
     }
 
     @Override
@@ -360,7 +355,7 @@ final class TlsLink extends Selectable implements Link {
         ByteQueue input = undeliveredInput != null ? undeliveredInput : buffers.plaintextInput;
         String endReason = null;
         try {
-            int maxBytes = isServer && kind == LinkKind.CLIENT ? CLIENT_READ_BYTES : maxReadBytes;
+            int maxBytes = isServer && kind == LinkKind.CLIENT ? CLIENT_READ_BYTES : LinkBuffers.TRANSFER_BYTES;
             if (!requireNonNull(records).read(input, maxBytes)) {
                 endReason = "the peer closed the connection";
             }

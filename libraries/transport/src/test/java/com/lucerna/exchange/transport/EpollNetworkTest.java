@@ -167,21 +167,6 @@ class EpollNetworkTest {
     }
 
     @Test
-    void readsNoMoreThanItsLimitInOnePoll() {
-        Link link = openInternalLink();
-        server.links.getFirst().limitReadBytes(1_000);
-        for (int index = 0; index < 20; index++) {
-            send(link, new byte[1_000]);
-            link.flush();
-        }
-        for (int index = 1; index <= 20; index++) {
-            int expectedCount = index;
-            pollUntil(() -> server.frames.size() >= expectedCount);
-            assertThat(server.frames).hasSize(expectedCount);
-        }
-    }
-
-    @Test
     void deliversTheLastFrameBeforeTheClose() {
         Link link = openInternalLink();
         send(link, new byte[] {42});

@@ -171,13 +171,6 @@ public final class OperatorLink {
         }
     }
 
-    /** Applies {@link Link#limitReadBytes} to the present connection. */
-    public void limitReadBytes(int maxBytes) {
-        if (link != null) {
-            link.limitReadBytes(maxBytes);
-        }
-    }
-
     public long getQueuedBytes() {
         return link == null ? 0 : link.getQueuedBytes();
     }
