@@ -1,5 +1,7 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.connection.GatewayConnector;
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;

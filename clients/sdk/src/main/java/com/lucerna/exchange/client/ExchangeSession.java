@@ -2,6 +2,12 @@ package com.lucerna.exchange.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.lucerna.exchange.client.connection.FrameCodecs;
+import com.lucerna.exchange.client.connection.GatewayConnector;
+import com.lucerna.exchange.client.request.PendingReads;
+import com.lucerna.exchange.client.request.RequestSender;
+import com.lucerna.exchange.client.stream.StreamEvents;
+import com.lucerna.exchange.client.stream.Subscriptions;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -48,6 +54,7 @@ public final class ExchangeSession {
     private final GatewayConnector connector;
     private final RequestSender requests;
     private final PendingReads reads;
+    private final AnswerReporter answers;
     private final Subscriptions subscriptions;
     private @Nullable ExchangeSession marketData;
 
@@ -67,10 +74,11 @@ public final class ExchangeSession {
         this.group = group;
         this.options = options;
         this.listener = listener;
-        this.codecs = group.codecs;
-        this.connector = new GatewayConnector(this, group, options);
-        this.requests = new RequestSender(codecs, listener);
-        this.reads = new PendingReads(codecs, listener);
+        this.codecs = group.context.codecs;
+        this.connector = new GatewayConnector(new ConnectorEvents(), group.context, options);
+        this.requests = new RequestSender(codecs, listener::onOutcomeUnknown);
+        this.reads = new PendingReads(codecs);
+        this.answers = new AnswerReporter(requests, reads, codecs.replyView, listener);
         this.subscriptions = new Subscriptions(codecs, listener);
     }
 
@@ -291,7 +299,9 @@ public final class ExchangeSession {
                 connector.sampleRequestAge(requests.getOldestSequence(), nowMs - requests.getOldestSubmitTimeMs());
             } else if (requests.hasWaiting()) {
                 // The window is full of requests whose outcome is unknown.
-                requests.refuseUnsent(nowMs - options.holdTimeoutMs(), Refusal.NO_MAJORITY);
+                requests.refuseUnsent(
+                        nowMs - options.holdTimeoutMs(),
+                        sequence -> listener.onRefused(sequence, Refusal.NO_MAJORITY, 0));
             }
             // A gateway times a resent request from its new arrival, which would leave it unanswered for too long
             // (P10).
@@ -308,11 +318,13 @@ public final class ExchangeSession {
 
     private void expireHeldRequests(long submitTimeMs) {
         requests.reportSentAsUnknown(submitTimeMs);
-        requests.refuseUnsent(submitTimeMs, Refusal.NOT_CONNECTED);
-        reads.refuseReads(submitTimeMs, Refusal.NOT_CONNECTED);
+        requests.refuseUnsent(submitTimeMs, sequence -> listener.onRefused(sequence, Refusal.NOT_CONNECTED, 0));
+        if (!reads.isEmpty()) {
+            reads.listReadIds(submitTimeMs).forEach(readId -> answers.refuseRead(readId, Refusal.NOT_CONNECTED));
+        }
     }
 
-    void handleLogin(Link link, LoginReplyDecoder reply) {
+    private void handleLogin(Link link, LoginReplyDecoder reply) {
         if (!hasLoggedIn) {
             hasLoggedIn = true;
             requests.startAfter(reply.lastSequence());
@@ -334,10 +346,6 @@ public final class ExchangeSession {
         listener.onLogin(reply);
     }
 
-    void handleDisconnect(String reason) {
-        listener.onDisconnect(reason);
-    }
-
     void handleFailure(String reason) {
         Link link = detachLink();
         if (link != null) {
@@ -347,7 +355,7 @@ public final class ExchangeSession {
         listener.onFailure(reason);
     }
 
-    void handleFrame(DirectBuffer buffer, int offset, int length) {
+    private void handleFrame(DirectBuffer buffer, int offset, int length) {
         lastReceiveMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
         if (StreamEvents.isEvent(templateId)) {
@@ -361,16 +369,11 @@ public final class ExchangeSession {
         switch (templateId) {
             case ResultDecoder.TEMPLATE_ID -> {
                 connector.handleService();
-                requests.handleResult(Messages.wrapDecoder(codecs.result, buffer, offset));
+                answers.handleResult(Messages.wrapDecoder(codecs.result, buffer, offset));
             }
             case RefusedDecoder.TEMPLATE_ID -> {
                 RefusedDecoder refused = Messages.wrapDecoder(codecs.refused, buffer, offset);
-                for (int index = 0; index < refused.count(); index++) {
-                    requests.handleRefusal(
-                            refused.firstSequence() + index,
-                            Refusal.fromWire(refused.reason()),
-                            refused.retryAfterMs());
-                }
+                answers.handleRefusal(refused);
                 moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
             case OutcomeUnknownDecoder.TEMPLATE_ID -> {
@@ -382,11 +385,11 @@ public final class ExchangeSession {
             }
             case ReadReplyDecoder.TEMPLATE_ID -> {
                 connector.handleService();
-                reads.handleReply(Messages.wrapDecoder(codecs.readReply, buffer, offset));
+                answers.handleReadReply(Messages.wrapDecoder(codecs.readReply, buffer, offset));
             }
             case ReadRefusedDecoder.TEMPLATE_ID -> {
                 var refused = Messages.wrapDecoder(new ReadRefusedDecoder(), buffer, offset);
-                reads.handleRefusal(refused.readId(), Refusal.fromWire(refused.reason()));
+                answers.refuseRead(refused.readId(), Refusal.fromWire(refused.reason()));
                 moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
             case SubscriptionReplyDecoder.TEMPLATE_ID ->
@@ -408,6 +411,33 @@ public final class ExchangeSession {
     private void moveIfCutOff(boolean isGatewayCutOff) {
         if (isGatewayCutOff) {
             connector.handleCutOff();
+        }
+    }
+
+    private final class ConnectorEvents implements GatewayConnector.Session {
+        @Override
+        public boolean hasLoggedIn() {
+            return hasLoggedIn;
+        }
+
+        @Override
+        public void handleLogin(Link link, LoginReplyDecoder reply) {
+            ExchangeSession.this.handleLogin(link, reply);
+        }
+
+        @Override
+        public void handleFrame(DirectBuffer buffer, int offset, int length) {
+            ExchangeSession.this.handleFrame(buffer, offset, length);
+        }
+
+        @Override
+        public void handleDisconnect(String reason) {
+            listener.onDisconnect(reason);
+        }
+
+        @Override
+        public void handleFailure(String reason) {
+            ExchangeSession.this.handleFailure(reason);
         }
     }
 }

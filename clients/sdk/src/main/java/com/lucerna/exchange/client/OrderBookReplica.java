@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;

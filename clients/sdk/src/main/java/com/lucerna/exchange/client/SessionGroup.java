@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.connection.ConnectionContext;
 import com.lucerna.exchange.transport.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,10 +18,8 @@ import org.agrona.concurrent.NanoClock;
 public final class SessionGroup implements Agent {
     private static final long TIMER_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    final Network network;
-    final EpochClock epochClock;
-    final RandomGenerator random;
-    final FrameCodecs codecs = new FrameCodecs();
+    final ConnectionContext context;
+    private final Network network;
 
     private final NanoClock nanoClock;
     private final List<ExchangeSession> sessions = new ArrayList<>();
@@ -36,10 +35,10 @@ public final class SessionGroup implements Agent {
     public SessionGroup(Network network, NanoClock nanoClock, EpochClock epochClock, RandomGenerator random) {
         this.network = network;
         this.nanoClock = nanoClock;
-        this.epochClock = epochClock;
-        this.random = random;
+        this.context = new ConnectionContext(network, epochClock, random);
         this.nowNs = nanoClock.nanoTime();
         this.lastTimerNs = nowNs;
+        context.setNowNs(nowNs);
     }
 
     /** Creates a session, which stays offline until {@link ExchangeSession#connect()}. */
@@ -52,6 +51,7 @@ public final class SessionGroup implements Agent {
     @Override
     public int doWork() {
         nowNs = nanoClock.nanoTime();
+        context.setNowNs(nowNs);
         int workCount = flush() + network.poll();
         runTimers();
         while (!delayedTasks.isEmpty() && delayedTasks.element().dueMs() <= getNowMs()) {
@@ -108,9 +108,8 @@ public final class SessionGroup implements Agent {
         unflushedSessions.add(session);
     }
 
-    /** Returns the monotonic time at the start of the duty cycle. */
     long getNowMs() {
-        return Math.floorDiv(nowNs, 1_000_000);
+        return context.getNowMs();
     }
 
     @Override

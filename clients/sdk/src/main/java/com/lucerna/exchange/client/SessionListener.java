@@ -1,6 +1,6 @@
 package com.lucerna.exchange.client;
 
-import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.client.stream.StreamListener;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import org.agrona.DirectBuffer;
@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
  * Receives the events of one session on its group's thread. Decoders and buffers are valid only during the call. A
  * callback may call the session.
  */
-public interface SessionListener {
+public interface SessionListener extends StreamListener {
     /** Called after each accepted login. Unanswered requests, reads and subscriptions have been resent. */
     default void onLogin(LoginReplyDecoder reply) {}
 
@@ -32,20 +32,4 @@ public interface SessionListener {
     default void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {}
 
     default void onReadRefused(long readId, Refusal refusal) {}
-
-    /** Called when a subscription starts or resumes, or with {@code isAccepted} false when it is rejected. */
-    default void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {}
-
-    /** Reports that the {@code FILLS} feed has delivered every fill up to the input {@code position}. */
-    default void onFillsProgress(long position) {}
-
-    /** Delivers an event of a stream, or a {@code DepthReply} of the conflated feed. */
-    default void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {}
-
-    /**
-     * Reports that events are missing before the next one, so the client must read a snapshot.
-     *
-     * @param isMarked false if the gateway did not announce the gap, which breaks promise P3
-     */
-    default void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {}
 }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.connection.ConnectionOptions;
 import com.lucerna.exchange.protocol.ApiKey;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -22,7 +23,8 @@ public record SessionOptions(
         int requestLifetimeMs,
         int holdTimeoutMs,
         int responseTimeoutMs,
-        int maxPendingRequests) {
+        int maxPendingRequests)
+        implements ConnectionOptions {
     public SessionOptions {
         if (gateways.isEmpty()) {
             throw new IllegalArgumentException("gateways is empty");

@@ -5,7 +5,7 @@ import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
-import com.lucerna.exchange.client.StreamEvents;
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;

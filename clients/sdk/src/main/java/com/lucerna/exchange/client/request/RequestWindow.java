@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.request;
 
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;

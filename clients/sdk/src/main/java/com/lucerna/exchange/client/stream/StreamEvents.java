@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.stream;
 
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
@@ -23,7 +23,7 @@ public final class StreamEvents {
         return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
     }
 
-    static boolean isEvent(int templateId) {
+    public static boolean isEvent(int templateId) {
         return (templateId >= BookEventDecoder.TEMPLATE_ID && templateId < AccountQueryDecoder.TEMPLATE_ID)
                 || templateId == DepthReplyDecoder.TEMPLATE_ID;
     }

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.connection;
 
 /**
  * Detects that a session's requests take much longer than usual, from periodic samples of its oldest unanswered

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.connection;
 
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageValidator;
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Finds a gateway and logs in, with backoff. The session's present link stays in use until the new login is accepted,
  * so that leaving a draining or slow gateway does not look like a disconnect.
  */
-final class GatewayConnector implements LinkListener {
-    static final String HISTORY_REPLACED =
+public final class GatewayConnector implements LinkListener {
+    public static final String HISTORY_REPLACED =
             "the exchange was restored, and its history was replaced; discard all books, orders and positions, and start a new session";
 
     private static final int MIN_BACKOFF_MS = 20;
@@ -44,9 +44,23 @@ final class GatewayConnector implements LinkListener {
      */
     private static final long TAKEOVER_MARGIN = 1_000_000;
 
-    private final ExchangeSession session;
-    private final SessionGroup group;
-    private final SessionOptions options;
+    /** The session that a connector serves. */
+    public interface Session {
+        boolean hasLoggedIn();
+
+        void handleLogin(Link link, LoginReplyDecoder reply);
+
+        void handleFrame(DirectBuffer buffer, int offset, int length);
+
+        void handleDisconnect(String reason);
+
+        /** Reports that no further login can succeed. */
+        void handleFailure(String reason);
+    }
+
+    private final Session session;
+    private final ConnectionContext context;
+    private final ConnectionOptions options;
     /** The first gateway, then the others at random, so that the clients of a failed one spread over all the others. */
     private final List<Integer> gatewayOrder;
 
@@ -75,22 +89,22 @@ final class GatewayConnector implements LinkListener {
     private long nextSearchMs = Long.MIN_VALUE;
     private int establishedIndex;
 
-    GatewayConnector(ExchangeSession session, SessionGroup group, SessionOptions options) {
+    public GatewayConnector(Session session, ConnectionContext context, ConnectionOptions options) {
         this.session = session;
-        this.group = group;
+        this.context = context;
         this.options = options;
         gatewayOrder = new ArrayList<>(
                 IntStream.range(0, options.gateways().size()).boxed().toList());
-        Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), group.random);
+        Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), context.random);
         orderIndex = gatewayOrder.size() - 1;
         balancer = new GatewayBalancer(
-                group,
+                context,
                 options,
                 gatewayOrder.stream().map(options.gateways()::get).toList());
     }
 
     /** Starts on the next gateway, to which the session from now on returns after a failure. */
-    void preferNextGateway() {
+    public void preferNextGateway() {
         if (!isConnecting) {
             startConnecting();
             preferredIndex = orderIndex;
@@ -98,7 +112,7 @@ final class GatewayConnector implements LinkListener {
     }
 
     /** Makes the gateway at {@code gatewayIndex} of the options the preferred one, and moves there unless it is in use. */
-    void preferGateway(int gatewayIndex) {
+    public void preferGateway(int gatewayIndex) {
         preferredIndex = gatewayOrder.indexOf(gatewayIndex);
         if (established == null || orderIndex != preferredIndex) {
             moveTo(preferredIndex);
@@ -120,7 +134,7 @@ final class GatewayConnector implements LinkListener {
      * Leaves a draining gateway, for the preferred one if that is another. Otherwise a rolling restart would collect
      * ever more sessions on the gateways that restart last.
      */
-    void handleDraining() {
+    public void handleDraining() {
         isSearching = false;
         if (orderIndex == preferredIndex) {
             startConnecting();
@@ -133,26 +147,26 @@ final class GatewayConnector implements LinkListener {
      * Tries one other gateway, because this one reaches no leader. If the majority is lost every gateway refuses the login,
      * so the session stays, and the interval between its attempts doubles.
      */
-    void handleCutOff() {
+    public void handleCutOff() {
         isGatewayCutOff = true;
-        if (isConnecting || established == null || gatewayOrder.size() == 1 || group.getNowMs() < nextSearchMs) {
+        if (isConnecting || established == null || gatewayOrder.size() == 1 || context.getNowMs() < nextSearchMs) {
             return;
         }
-        nextSearchMs = group.getNowMs() + group.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
+        nextSearchMs = context.getNowMs() + context.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
         searchIntervalMs = Math.min(2 * searchIntervalMs, MAX_SEARCH_INTERVAL_MS);
         isSearching = true;
         moveTo((orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size());
     }
 
     /** Records that the cluster has answered through the present gateway. */
-    void handleService() {
+    public void handleService() {
         isGatewayCutOff = false;
         searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
         nextSearchMs = Long.MIN_VALUE;
     }
 
     /** Continues the search for a session that gets no further refusal, because it waits for unknown outcomes. */
-    void repeatSearchIfCutOff() {
+    public void repeatSearchIfCutOff() {
         if (isGatewayCutOff) {
             handleCutOff();
         }
@@ -166,15 +180,15 @@ final class GatewayConnector implements LinkListener {
     }
 
     /** Takes a periodic sample of the oldest request that awaits its answer. */
-    void sampleRequestAge(long sequence, long ageMs) {
-        if (slownessDetector.addSample(sequence, ageMs, group.getNowMs()) && !isConnecting) {
+    public void sampleRequestAge(long sequence, long ageMs) {
+        if (slownessDetector.addSample(sequence, ageMs, context.getNowMs()) && !isConnecting) {
             balancer.handleSlowness();
         }
     }
 
     /** Stops connecting, and returns the established link, whose events are ignored from now on. */
     @Nullable
-    Link detachLink() {
+    public Link detachLink() {
         isConnecting = false;
         isSearching = false;
         balancer.cancelComparison();
@@ -185,19 +199,19 @@ final class GatewayConnector implements LinkListener {
     }
 
     @Nullable
-    Link getLink() {
+    public Link getLink() {
         return established;
     }
 
-    boolean isHistoryReplaced() {
+    public boolean isHistoryReplaced() {
         return isHistoryReplaced;
     }
 
-    int getGatewayIndex() {
+    public int getGatewayIndex() {
         return gatewayOrder.get(orderIndex);
     }
 
-    void runTimers(long nowMs) {
+    public void runTimers(long nowMs) {
         if (isConnecting && nowMs >= deadlineMs) {
             if (candidate == null) {
                 startAttempt();
@@ -214,7 +228,7 @@ final class GatewayConnector implements LinkListener {
     }
 
     /** Handles a {@code Closing} frame. The session's own login at the next gateway is not reported as a disconnect. */
-    void handleClosing(DirectBuffer buffer, int offset) {
+    public void handleClosing(DirectBuffer buffer, int offset) {
         Link link = established;
         if (link != null
                 && isLoginSent
@@ -227,7 +241,7 @@ final class GatewayConnector implements LinkListener {
     }
 
     /** Closes the established link and looks for another gateway. */
-    void replaceLink(String reason) {
+    public void replaceLink(String reason) {
         Link link = established;
         if (link != null) {
             established = null;
@@ -239,8 +253,9 @@ final class GatewayConnector implements LinkListener {
 
     private void startAttempt() {
         orderIndex = (orderIndex + 1) % gatewayOrder.size();
-        deadlineMs = group.getNowMs() + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
-        candidate = group.network.connect(options.gateways().get(getGatewayIndex()), LinkKind.CLIENT, this);
+        deadlineMs =
+                context.getNowMs() + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
+        candidate = context.network.connect(options.gateways().get(getGatewayIndex()), LinkKind.CLIENT, this);
     }
 
     private void failAttempt(String reason) {
@@ -257,7 +272,7 @@ final class GatewayConnector implements LinkListener {
             startAttempt();
         } else {
             int backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(completedRounds, Byte.SIZE));
-            deadlineMs = group.getNowMs() + group.random.nextInt(backoffMs / 2, backoffMs);
+            deadlineMs = context.getNowMs() + context.random.nextInt(backoffMs / 2, backoffMs);
         }
         if (established == null) {
             session.handleDisconnect("gateway " + address.getHostString() + ":" + address.getPort() + ": " + reason);
@@ -327,19 +342,19 @@ final class GatewayConnector implements LinkListener {
         historyId = hello.historyId();
         connectionNumber = session.hasLoggedIn()
                 ? connectionNumber + 1
-                : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(group.epochClock.time()));
+                : Math.max(connectionNumber + 1, TimeUnit.MILLISECONDS.toMicros(context.epochClock.time()));
         byte[] challenge = new byte[HelloDecoder.challengeLength()];
         hello.getChallenge(challenge, 0, challenge.length);
-        LoginEncoder login = group.codecs
+        LoginEncoder login = context.codecs
                 .writer
                 .begin(new LoginEncoder())
                 .keyId(options.apiKey().keyId())
                 .slot(options.slot())
                 .cancelOnDisconnect(options.cancelOnDisconnect() ? Flag.YES : Flag.NO)
                 .connectionNumber(connectionNumber);
-        byte[] proof = options.apiKey().computeLoginProof(challenge, group.codecs.writer.getBuffer(), 0);
+        byte[] proof = options.apiKey().computeLoginProof(challenge, context.codecs.writer.getBuffer(), 0);
         login.putProof(proof, 0, proof.length);
-        group.codecs.sendMessage(link, login);
+        context.codecs.sendMessage(link, login);
         link.flush();
         isLoginSent = true;
     }

@@ -1,16 +1,16 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.request;
 
-import com.lucerna.exchange.client.RequestWindow.State;
+import com.lucerna.exchange.client.connection.FrameCodecs;
+import com.lucerna.exchange.client.request.RequestWindow.State;
 import com.lucerna.exchange.protocol.MessageListWriter;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
-import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.transport.Link;
+import java.util.function.LongConsumer;
 
-/** Sends and resends the requests of a session, and reports exactly one final outcome for each. */
-final class RequestSender {
+/** Sends and resends the requests of a session, and admits exactly one final outcome for each. */
+public final class RequestSender {
     private final RequestWindow window = new RequestWindow();
     private final FrameCodecs codecs;
-    private final SessionListener listener;
+    private final LongConsumer unknownHandler;
     private int windowSize;
     /** The next sequence number to send on the present connection. */
     private long sendSequence;
@@ -19,27 +19,27 @@ final class RequestSender {
     private int awaitedCount;
     private long resentCount;
 
-    RequestSender(FrameCodecs codecs, SessionListener listener) {
+    public RequestSender(FrameCodecs codecs, LongConsumer unknownHandler) {
         this.codecs = codecs;
-        this.listener = listener;
+        this.unknownHandler = unknownHandler;
     }
 
-    void startAfter(long lastSequence) {
+    public void startAfter(long lastSequence) {
         window.startAt(lastSequence + 1);
         highestSentSequence = lastSequence;
     }
 
-    void restartSending(int gatewayWindowSize) {
+    public void restartSending(int gatewayWindowSize) {
         windowSize = gatewayWindowSize;
         sendSequence = window.getFirstSequence();
     }
 
-    long appendBatch(MessageListWriter commands, long expiresAtMs, long nowMs) {
+    public long appendBatch(MessageListWriter commands, long expiresAtMs, long nowMs) {
         return window.appendBatch(commands, expiresAtMs, nowMs);
     }
 
     /** Sends the waiting requests that fit in the gateway's window. A batch is never split. */
-    void sendWaiting(Link link) {
+    public void sendWaiting(Link link) {
         long confirmedSequence = window.getFirstSequence() - 1;
         while (sendSequence < window.getEndSequence()) {
             if (window.getState(sendSequence) == State.FINISHED) {
@@ -75,30 +75,16 @@ final class RequestSender {
         }
     }
 
-    void handleResult(ResultDecoder result) {
-        if (result.code() == ResultCode.NOT_EXECUTED) {
-            handleRefusal(result.sequence(), Refusal.NOT_EXECUTED, 0);
-        } else if (finishRequest(result.sequence())) {
-            listener.onResult(result);
-        }
-    }
-
-    void handleRefusal(long sequence, Refusal refusal, int retryAfterMs) {
-        if (finishRequest(sequence)) {
-            listener.onRefused(sequence, refusal, retryAfterMs);
-        }
-    }
-
-    void handleUnknown(long sequence) {
+    public void handleUnknown(long sequence) {
         if (window.getState(sequence) == State.SENT) {
             window.setState(sequence, State.UNKNOWN);
             awaitedCount--;
-            listener.onOutcomeUnknown(sequence);
+            unknownHandler.accept(sequence);
         }
     }
 
-    /** Returns false if the request has had its final outcome. */
-    private boolean finishRequest(long sequence) {
+    /** Records the final outcome of a request, or returns false if it has had one. */
+    public boolean finishRequest(long sequence) {
         State state = window.getState(sequence);
         if (state == State.FINISHED) {
             return false;
@@ -111,7 +97,7 @@ final class RequestSender {
     }
 
     /** Reports the sent requests submitted up to {@code submitTimeMs} as unknown. */
-    void reportSentAsUnknown(long submitTimeMs) {
+    public void reportSentAsUnknown(long submitTimeMs) {
         for (long sequence = window.getFirstSequence();
                 awaitedCount > 0 && sequence <= highestSentSequence;
                 sequence++) {
@@ -122,7 +108,7 @@ final class RequestSender {
     }
 
     /** Refuses the requests submitted up to {@code submitTimeMs} that were never sent. */
-    void refuseUnsent(long submitTimeMs, Refusal refusal) {
+    public void refuseUnsent(long submitTimeMs, LongConsumer refusalHandler) {
         long endSequence = window.getEndSequence();
         for (long sequence = Math.max(highestSentSequence + 1, window.getFirstSequence());
                 sequence < endSequence;
@@ -131,39 +117,40 @@ final class RequestSender {
                 if (window.getSubmitTimeMs(sequence) > submitTimeMs) {
                     return;
                 }
-                handleRefusal(sequence, refusal, 0);
+                finishRequest(sequence);
+                refusalHandler.accept(sequence);
             }
         }
     }
 
-    boolean hasWaiting() {
+    public boolean hasWaiting() {
         return sendSequence < window.getEndSequence();
     }
 
     /** Returns whether the gateway owes a prompt answer. */
-    boolean isAwaitingReply() {
+    public boolean isAwaitingReply() {
         return awaitedCount > 0;
     }
 
     /** Returns the first sequence number without a final outcome. */
-    long getOldestSequence() {
+    public long getOldestSequence() {
         return window.getFirstSequence();
     }
 
     /** Returns when the request {@link #getOldestSequence()}, which must be pending, was submitted. */
-    long getOldestSubmitTimeMs() {
+    public long getOldestSubmitTimeMs() {
         return window.getSubmitTimeMs(window.getFirstSequence());
     }
 
-    int getPendingCount() {
+    public int getPendingCount() {
         return window.getSize();
     }
 
-    long getHighestSentSequence() {
+    public long getHighestSentSequence() {
         return highestSentSequence;
     }
 
-    long getResentCount() {
+    public long getResentCount() {
         return resentCount;
     }
 }

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.connection;
 
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
@@ -13,19 +13,19 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The flyweights and the send buffer that the sessions of one group share. */
-final class FrameCodecs {
-    final MessageWriter writer = new MessageWriter();
-    final RequestsEncoder requests = new RequestsEncoder();
-    final ReadEncoder read = new ReadEncoder();
-    final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
-    final ResultDecoder result = new ResultDecoder();
-    final RefusedDecoder refused = new RefusedDecoder();
-    final ReadReplyDecoder readReply = new ReadReplyDecoder();
-    final HeartbeatDecoder gatewayHeartbeat = new HeartbeatDecoder();
-    final UnsafeBuffer replyView = new UnsafeBuffer();
+public final class FrameCodecs {
+    public final MessageWriter writer = new MessageWriter();
+    public final RequestsEncoder requests = new RequestsEncoder();
+    public final ReadEncoder read = new ReadEncoder();
+    public final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+    public final ResultDecoder result = new ResultDecoder();
+    public final RefusedDecoder refused = new RefusedDecoder();
+    public final ReadReplyDecoder readReply = new ReadReplyDecoder();
+    public final HeartbeatDecoder gatewayHeartbeat = new HeartbeatDecoder();
+    public final UnsafeBuffer replyView = new UnsafeBuffer();
 
     /** Sends the message that {@code encoder} wrote through {@link #writer}. */
-    void sendMessage(Link link, MessageEncoderFlyweight encoder) {
+    public void sendMessage(Link link, MessageEncoderFlyweight encoder) {
         link.send(writer.getBuffer(), 0, MessageWriter.getMessageLength(encoder));
     }
 }

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.connection;
 
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -26,7 +26,7 @@ final class GatewayBalancer {
 
     private record Comparison(GatewayProbe present, GatewayProbe target, int targetIndex, boolean isReturn) {}
 
-    private final SessionGroup group;
+    private final ConnectionContext context;
     private final List<InetSocketAddress> gateways;
     private final int probeTimeoutMs;
     private final int returnDelayMs;
@@ -41,8 +41,8 @@ final class GatewayBalancer {
 
     private long nextConfirmationMs;
 
-    GatewayBalancer(SessionGroup group, SessionOptions options, List<InetSocketAddress> gateways) {
-        this.group = group;
+    GatewayBalancer(ConnectionContext context, ConnectionOptions options, List<InetSocketAddress> gateways) {
+        this.context = context;
         this.gateways = gateways;
         probeTimeoutMs = options.responseTimeoutMs();
         int sessionHash = Hashing.hash(Hashing.compoundKey(options.apiKey().keyId(), options.slot()));
@@ -51,12 +51,12 @@ final class GatewayBalancer {
 
     void handleLogin(int index) {
         presentIndex = index;
-        nextReturnMs = group.getNowMs() + returnDelayMs;
+        nextReturnMs = context.getNowMs() + returnDelayMs;
     }
 
     /** Compares the present gateway with the next one on another host. While slowness lasts, the interval between probes doubles. */
     void handleSlowness() {
-        long nowMs = group.getNowMs();
+        long nowMs = context.getNowMs();
         if (comparison != null || slowVerdictCount > 0 || nowMs < nextProbeMs) {
             return;
         }
@@ -79,7 +79,7 @@ final class GatewayBalancer {
         if (running != null) {
             return evaluateComparison(running);
         }
-        long nowMs = group.getNowMs();
+        long nowMs = context.getNowMs();
         if (slowVerdictCount > 0) {
             if (nowMs >= nextConfirmationMs) {
                 startComparison(lastTargetIndex, /* isReturn= */ false);
@@ -106,10 +106,10 @@ final class GatewayBalancer {
             return running.targetIndex;
         } else if (present.isMuchSlowerThan(target)) {
             closeProbes();
-            nextConfirmationMs = group.getNowMs() + CONFIRMATION_INTERVAL_MS;
+            nextConfirmationMs = context.getNowMs() + CONFIRMATION_INTERVAL_MS;
             if (++slowVerdictCount == CONFIRMATION_COUNT) {
                 slowVerdictCount = 0;
-                nextProbeMs = group.getNowMs() + HOLD_AFTER_MOVE_MS;
+                nextProbeMs = context.getNowMs() + HOLD_AFTER_MOVE_MS;
                 return running.targetIndex;
             }
         } else if (present.isAnswered() && target.isAnswered()) {
@@ -133,8 +133,8 @@ final class GatewayBalancer {
 
     private void startComparison(int targetIndex, boolean isReturn) {
         comparison = new Comparison(
-                new GatewayProbe(group, gateways.get(presentIndex)),
-                new GatewayProbe(group, gateways.get(targetIndex)),
+                new GatewayProbe(context, gateways.get(presentIndex)),
+                new GatewayProbe(context, gateways.get(targetIndex)),
                 targetIndex,
                 isReturn);
     }

@@ -1,5 +1,6 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.stream;
 
+import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
@@ -15,7 +16,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of a session: follows each stream's sequence number, and resumes from it after a reconnect. */
-final class Subscriptions {
+public final class Subscriptions {
     private static final class Subscription {
         final FeedKind feed;
         final int marketId;
@@ -42,16 +43,16 @@ final class Subscriptions {
 
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final FrameCodecs codecs;
-    private final SessionListener listener;
+    private final StreamListener listener;
     /** The market stream of the latest event. Gateways send a market's events in blocks, so most events share it. */
     private @Nullable Subscription lastMarket;
 
-    Subscriptions(FrameCodecs codecs, SessionListener listener) {
+    public Subscriptions(FrameCodecs codecs, StreamListener listener) {
         this.codecs = codecs;
         this.listener = listener;
     }
 
-    void addSubscription(
+    public void addSubscription(
             FeedKind feed, int marketId, long fromSequence, int levelCount, int intervalMs, @Nullable Link link) {
         var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs);
         subscriptions.put(computeKey(feed, marketId), subscription);
@@ -61,7 +62,7 @@ final class Subscriptions {
         }
     }
 
-    void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
+    public void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
         lastMarket = null;
         if (subscriptions.remove(computeKey(feed, marketId)) != null && link != null) {
             codecs.sendMessage(
@@ -71,13 +72,13 @@ final class Subscriptions {
     }
 
     /** Ends every subscription, and reports it as rejected. */
-    void rejectAll() {
+    public void rejectAll() {
         List<Subscription> rejected = new ArrayList<>(subscriptions.values());
         subscriptions.clear();
         rejected.forEach(subscription -> listener.onSubscription(subscription.feed, subscription.marketId, false));
     }
 
-    void resendAll(Link link) {
+    public void resendAll(Link link) {
         lastMarket = null;
         for (Subscription subscription : subscriptions.values()) {
             sendSubscribe(link, subscription);
@@ -97,7 +98,7 @@ final class Subscriptions {
                         .intervalMs(subscription.intervalMs));
     }
 
-    void handleReply(SubscriptionReplyDecoder reply) {
+    public void handleReply(SubscriptionReplyDecoder reply) {
         lastMarket = null;
         FeedKind feed = reply.feed();
         int marketId = reply.marketId();
@@ -132,7 +133,7 @@ final class Subscriptions {
         }
     }
 
-    void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
+    public void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
         Subscription market = lastMarket;
         if (market != null
                 && templateId < FIRST_ACCOUNT_TEMPLATE_ID

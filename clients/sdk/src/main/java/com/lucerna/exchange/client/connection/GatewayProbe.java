@@ -1,4 +1,4 @@
-package com.lucerna.exchange.client;
+package com.lucerna.exchange.client.connection;
 
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
@@ -16,16 +16,16 @@ final class GatewayProbe implements LinkListener {
     private static final int SLOWER_FACTOR = 2;
     private static final int SLOWER_MARGIN_MS = 10;
 
-    private final SessionGroup group;
+    private final ConnectionContext context;
     private final long startMs;
     private final Link link;
     private boolean isAnswered;
     private long answerMs;
 
-    GatewayProbe(SessionGroup group, InetSocketAddress address) {
-        this.group = group;
-        startMs = group.getNowMs();
-        link = group.network.connect(address, LinkKind.CLIENT, this);
+    GatewayProbe(ConnectionContext context, InetSocketAddress address) {
+        this.context = context;
+        startMs = context.getNowMs();
+        link = context.network.connect(address, LinkKind.CLIENT, this);
     }
 
     boolean isAnswered() {
@@ -34,7 +34,7 @@ final class GatewayProbe implements LinkListener {
 
     /** Returns the time to the answer, or the time so far. A refused connection is never answered. */
     long getDurationMs() {
-        return (isAnswered ? answerMs : group.getNowMs()) - startMs;
+        return (isAnswered ? answerMs : context.getNowMs()) - startMs;
     }
 
     boolean isMuchSlowerThan(GatewayProbe other) {
@@ -54,7 +54,7 @@ final class GatewayProbe implements LinkListener {
     public void onFrame(Link source, DirectBuffer buffer, int offset, int length) {
         if (!isAnswered && Messages.getTemplateId(buffer, offset) == HelloDecoder.TEMPLATE_ID) {
             isAnswered = true;
-            answerMs = group.getNowMs();
+            answerMs = context.getNowMs();
         }
     }
 

@@ -1,0 +1,29 @@
+package com.lucerna.exchange.client.connection;
+
+import com.lucerna.exchange.transport.Network;
+import java.util.random.RandomGenerator;
+import org.agrona.concurrent.EpochClock;
+
+/** What the connections of one thread share. */
+public final class ConnectionContext {
+    public final FrameCodecs codecs = new FrameCodecs();
+    final Network network;
+    final EpochClock epochClock;
+    final RandomGenerator random;
+    private long nowMs;
+
+    public ConnectionContext(Network network, EpochClock epochClock, RandomGenerator random) {
+        this.network = network;
+        this.epochClock = epochClock;
+        this.random = random;
+    }
+
+    public void setNowNs(long nowNs) {
+        nowMs = Math.floorDiv(nowNs, 1_000_000);
+    }
+
+    /** Returns the monotonic time at the start of the duty cycle. */
+    public long getNowMs() {
+        return nowMs;
+    }
+}
