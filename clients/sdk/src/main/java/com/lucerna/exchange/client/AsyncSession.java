@@ -53,14 +53,28 @@ public final class AsyncSession {
     private final Long2ObjectHashMap<PendingQuery<?>> pendingQueries = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BookSynchronizer> books = new Int2ObjectHashMap<>();
     private SessionListener accountListener = new SessionListener() {};
+    private long lastReadPosition;
     private String lastDisconnectReason = "no gateway has answered";
 
-    /** Creates the session and connects it. {@code observer} gets its connection and stream events. */
+    /** Creates the session and connects it. {@code observer} gets its connection and stream events, and the outcomes of
+     * the requests that were submitted directly to {@link #getSession()}.
+     */
     public AsyncSession(SessionGroup group, SessionOptions options, SessionListener observer) {
+        this(group, options, observer, /* shouldConnect= */ true);
+    }
+
+    private AsyncSession(SessionGroup group, SessionOptions options, SessionListener observer, boolean shouldConnect) {
         this.group = group;
         this.observer = observer;
         this.session = group.createSession(options, new Dispatcher());
-        session.connect();
+        if (shouldConnect) {
+            session.connect();
+        }
+    }
+
+    /** As the constructor, but the session stays offline until {@link ExchangeSession#connect()}. */
+    public static AsyncSession createOffline(SessionGroup group, SessionOptions options, SessionListener observer) {
+        return new AsyncSession(group, options, observer, /* shouldConnect= */ false);
     }
 
     /** Returns the future of the account id, which completes at the first login. */
@@ -71,6 +85,11 @@ public final class AsyncSession {
     /** Returns the underlying session, for subscriptions and its state. */
     public ExchangeSession getSession() {
         return session;
+    }
+
+    /** Returns the input position of the latest reply to a read. Inside a {@link ReplyDecoder}, that is its own reply. */
+    public long getLastReadPosition() {
+        return lastReadPosition;
     }
 
     public String getLastDisconnectReason() {
@@ -216,10 +235,13 @@ public final class AsyncSession {
 
         @Override
         public void onResult(ResultDecoder result) {
-            CommandResult decoded = CommandResult.decode(result);
-            CompletableFuture<CommandResult> future = pendingCommands.remove(decoded.sequence());
+
+            CompletableFuture<CommandResult> future =
+                    pendingCommands.isEmpty() ? null : pendingCommands.remove(result.sequence());
             if (future != null) {
-                future.complete(decoded);
+                future.complete(CommandResult.decode(result));
+            } else {
+                observer.onResult(result);
             }
         }
 
@@ -228,15 +250,20 @@ public final class AsyncSession {
             CompletableFuture<CommandResult> future = pendingCommands.remove(sequence);
             if (future != null) {
                 future.completeExceptionally(createRefusal(refusal, retryAfterMs));
+            } else {
+                observer.onRefused(sequence, refusal, retryAfterMs);
             }
         }
 
         @Override
         public void onOutcomeUnknown(long sequence) {
-            var finalOutcome = new CompletableFuture<CommandResult>();
-            CompletableFuture<CommandResult> future = pendingCommands.put(sequence, finalOutcome);
+            CompletableFuture<CommandResult> future = pendingCommands.get(sequence);
             if (future != null) {
+                var finalOutcome = new CompletableFuture<CommandResult>();
+                pendingCommands.put(sequence, finalOutcome);
                 future.completeExceptionally(new ExchangeException.OutcomeUnknown(sequence, finalOutcome));
+            } else {
+                observer.onOutcomeUnknown(sequence);
             }
         }
 
@@ -244,6 +271,7 @@ public final class AsyncSession {
         public void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {
             PendingQuery<?> query = pendingQueries.remove(readId);
             if (query != null) {
+                lastReadPosition = position;
                 query.complete(buffer, offset);
             }
         }

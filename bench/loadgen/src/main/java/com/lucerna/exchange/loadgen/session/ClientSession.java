@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.AccountState;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Queries;
@@ -18,21 +19,19 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
-import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session of the SDK whose reads and infrequent commands are futures, checked against the thread's history. The
+ * A session of the SDK whose reads and infrequent commands are repeated after a refusal, and checked
+ * against the thread's history. The
  * outcomes of requests submitted directly to {@link #getSession()} go to the request listener.
  */
 public final class ClientSession {
@@ -40,37 +39,22 @@ public final class ClientSession {
     private static final SessionListener NO_LISTENER = new SessionListener() {};
 
     private final ClientThread thread;
+    private final AsyncSession async;
     private final ExchangeSession session;
     private final SessionOptions options;
     private final HistoryChecker.SessionChecker checker;
-    private final Long2ObjectHashMap<PendingCommand> commandsBySequence = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<PendingRead<?>> readsById = new Long2ObjectHashMap<>();
+
     private SessionListener requestListener = NO_LISTENER;
     private SessionListener feedListener = NO_LISTENER;
     private CompletableFuture<Boolean> login = new CompletableFuture<>();
     private @Nullable ReadThrottle throttle;
 
-    private record PendingCommand(
-            Consumer<Commands> encoder,
-            boolean isOrder,
-            long positionAtSend,
-            CompletableFuture<CommandResult> result) {}
-
-    private record PendingRead<T>(
-            boolean isLinearizable,
-            long positionAtSend,
-            AsyncSession.ReplyDecoder<T> decoder,
-            CompletableFuture<Optional<T>> reply) {
-        void decodeReply(DirectBuffer buffer, int offset) {
-            reply.complete(Optional.of(decoder.decodeReply(buffer, offset)));
-        }
-    }
-
     ClientSession(ClientThread thread, SessionGroup group, SessionOptions options) {
         this.thread = thread;
         this.options = options;
         checker = thread.getHistory().createSessionChecker(options.apiKey().keyId());
-        session = group.createSession(options, new Listener());
+        async = AsyncSession.createOffline(group, options, new Listener());
+        session = async.getSession();
     }
 
     public ExchangeSession getSession() {
@@ -107,12 +91,12 @@ public final class ClientSession {
 
     /** Executes a command that is not a new order. It is sent again after each refusal. */
     public CompletableFuture<CommandResult> executeCommand(Consumer<Commands> encoder) {
-        return submitCommand(encoder, false, new CompletableFuture<>());
+        return submitCommand(encoder, /* isOrder= */ false);
     }
 
     /** Places an order, which is sent again after each refusal. The caller records in the ledger whether it rests. */
     public CompletableFuture<CommandResult> placeOrder(OrderRequest order) {
-        return submitCommand(commands -> commands.placeOrder(order), true, new CompletableFuture<>());
+        return submitCommand(commands -> commands.placeOrder(order), /* isOrder= */ true);
     }
 
     /** Sends a query once. The reply is empty if the query was refused. */
@@ -121,10 +105,18 @@ public final class ClientSession {
         boolean isLinearizable = templateId == AccountQueryDecoder.TEMPLATE_ID
                 || templateId == OrdersQueryDecoder.TEMPLATE_ID
                 || templateId == OrderQueryDecoder.TEMPLATE_ID;
-        var reply = new CompletableFuture<Optional<T>>();
-        readsById.put(
-                session.read(query),
-                new PendingRead<>(isLinearizable, thread.getHistory().getAcknowledgedPosition(), decoder, reply));
+        long positionAtSend = thread.getHistory().getAcknowledgedPosition();
+        CompletableFuture<Optional<T>> reply = async.read(query, (buffer, offset) -> {
+                    thread.countReply();
+                    if (isLinearizable) {
+                        checker.checkReadPosition(async.getLastReadPosition(), positionAtSend);
+                    }
+                    return Optional.of(decoder.decodeReply(buffer, offset));
+                })
+                .exceptionallyCompose(failure -> failure instanceof ExchangeException.Refused
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+        thread.superviseTask(reply);
         return reply;
     }
 
@@ -151,24 +143,33 @@ public final class ClientSession {
                 }));
     }
 
-    private CompletableFuture<CommandResult> submitCommand(
-            Consumer<Commands> encoder, boolean isOrder, CompletableFuture<CommandResult> result) {
-        var command = new PendingCommand(encoder, isOrder, thread.getHistory().getAcknowledgedPosition(), result);
+    private CompletableFuture<CommandResult> submitCommand(Consumer<Commands> encoder, boolean isOrder) {
+        long positionAtSend = thread.getHistory().getAcknowledgedPosition();
         var commands = new Commands();
         encoder.accept(commands);
-        long sequence = session.submit(commands);
-        if (sequence == ExchangeSession.NOT_SUBMITTED) {
-            retryCommand(command);
-        } else {
-            commandsBySequence.put(sequence, command);
-        }
-        return result;
+        return awaitFinalOutcome(async.submit(commands).getFirst()).thenCompose(outcome -> {
+            if (outcome.isEmpty() || outcome.get().code() == ResultCode.EXPIRED) {
+                thread.getHistory().recordRefusal();
+                return thread.createDelay(RETRY_DELAY_SECONDS).thenCompose(_ -> submitCommand(encoder, isOrder));
+            }
+            CommandResult result = outcome.get();
+            thread.countReply();
+            checker.checkResult(result.sequence(), result.position(), positionAtSend);
+            if (isOrder && result.isOk()) {
+                checker.checkAcceptedOrder(result.sequence(), result.orderId());
+            }
+            return CompletableFuture.completedFuture(result);
+        });
     }
 
-    private void retryCommand(PendingCommand command) {
-        thread.scheduleAfter(
-                RETRY_DELAY_SECONDS,
-                () -> thread.superviseTask(submitCommand(command.encoder, command.isOrder, command.result)));
+    /** Yields the result, or nothing after a refusal. */
+    private static CompletableFuture<Optional<CommandResult>> awaitFinalOutcome(
+            CompletableFuture<CommandResult> outcome) {
+        return outcome.thenApply(Optional::of).exceptionallyCompose(failure -> switch (outcome.exceptionNow()) {
+            case ExchangeException.OutcomeUnknown unknown -> awaitFinalOutcome(unknown.getFinalOutcome());
+            case ExchangeException.Refused _ -> CompletableFuture.completedFuture(Optional.<CommandResult>empty());
+            default -> CompletableFuture.<Optional<CommandResult>>failedFuture(failure);
+        });
     }
 
     private final class Listener implements SessionListener {
@@ -200,50 +201,15 @@ public final class ClientSession {
             thread.countReply();
             if (result.code() == ResultCode.EXPIRED) {
                 onRefused(result.sequence(), Refusal.NOT_EXECUTED, 0);
-                return;
-            }
-            PendingCommand command = commandsBySequence.isEmpty() ? null : commandsBySequence.remove(result.sequence());
-            if (command == null) {
+            } else {
                 requestListener.onResult(result);
-                return;
             }
-            checker.checkResult(result.sequence(), result.position(), command.positionAtSend);
-            if (command.isOrder && result.code() == ResultCode.OK) {
-                checker.checkAcceptedOrder(result.sequence(), result.orderId());
-            }
-            command.result.complete(CommandResult.decode(result));
         }
 
         @Override
         public void onRefused(long sequence, Refusal refusal, int retryAfterMs) {
             thread.getHistory().recordRefusal();
-            PendingCommand command = commandsBySequence.remove(sequence);
-            if (command == null) {
-                requestListener.onRefused(sequence, refusal, retryAfterMs);
-            } else {
-                retryCommand(command);
-            }
-        }
-
-        @Override
-        public void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {
-            thread.countReply();
-            PendingRead<?> read = Objects.requireNonNull(readsById.remove(readId));
-            if (Messages.getTemplateId(buffer, offset) == QueryErrorDecoder.TEMPLATE_ID) {
-                throw new IllegalStateException(
-                        "A query of keyId=" + options.apiKey().keyId() + " failed with code="
-                                + Messages.wrapDecoder(new QueryErrorDecoder(), buffer, offset)
-                                        .code());
-            }
-            if (read.isLinearizable) {
-                checker.checkReadPosition(position, read.positionAtSend);
-            }
-            read.decodeReply(buffer, offset);
-        }
-
-        @Override
-        public void onReadRefused(long readId, Refusal refusal) {
-            Objects.requireNonNull(readsById.remove(readId)).reply.complete(Optional.empty());
+            requestListener.onRefused(sequence, refusal, retryAfterMs);
         }
 
         @Override
