@@ -56,4 +56,9 @@ public interface Link {
 
     /** Flushes what the socket accepts, and closes. No further frame is delivered; {@code onClose} follows. */
     void close();
+
+    /** Closes with a TCP reset, which leaves no port in TIME_WAIT. */
+    default void resetConnection() {
+        close();
+    }
 }

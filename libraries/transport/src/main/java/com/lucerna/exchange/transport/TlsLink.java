@@ -239,6 +239,18 @@ final class TlsLink extends Selectable implements Link {
     }
 
     @Override
+    public void resetConnection() {
+        if (state == State.OPEN) {
+            try {
+                getSocket().setSoLinger(0);
+            } catch (IOException e) {
+                LOGGER.debug("cannot set SO_LINGER", e);
+            }
+        }
+        beginClose("reset locally");
+    }
+
+    @Override
     void process(int events) {
         if (runningStep != null) {
             return;

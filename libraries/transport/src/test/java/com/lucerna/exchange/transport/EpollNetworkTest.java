@@ -167,6 +167,16 @@ class EpollNetworkTest {
     }
 
     @Test
+    void resetDiscardsUnflushedOutputAndEndsBothSides() {
+        Link link = openInternalLink();
+        send(link, new byte[] {42});
+        link.resetConnection();
+        pollUntil(() -> !server.closeReasons.isEmpty());
+        assertThat(server.frames).isEmpty();
+        assertThat(client.closeReasons).containsExactly("reset locally");
+    }
+
+    @Test
     void deliversTheLastFrameBeforeTheClose() {
         Link link = openInternalLink();
         send(link, new byte[] {42});

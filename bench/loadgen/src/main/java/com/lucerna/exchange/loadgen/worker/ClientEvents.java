@@ -168,7 +168,7 @@ final class ClientEvents {
         if (link != null && isSilent) {
             link.setReadEnabled(false);
         } else if (link != null) {
-            link.close();
+            link.resetConnection();
         }
         thread.scheduleAt(
                 returnSeconds,

@@ -58,7 +58,7 @@ final class FeedHandlers {
     void setOffline(int clientIndex, boolean isOffline) {
         updateHandler(clientIndex, handler -> {
             if (isOffline) {
-                Optional.ofNullable(handler.session.getSession().detachLink()).ifPresent(Link::close);
+                Optional.ofNullable(handler.session.getSession().detachLink()).ifPresent(Link::resetConnection);
             } else {
                 handler.session.getSession().connect();
             }

@@ -219,7 +219,8 @@ final class SimulatedLink implements Link {
         }
     }
 
-    void resetConnection() {
+    @Override
+    public void resetConnection() {
         fail("connection reset");
         if (remote != null && scheduler.getRandom().nextBoolean()) {
             remote.fail("connection reset");
