@@ -29,12 +29,17 @@ class RelayTreeTest {
     void operatorsSendMarketEventsToTwoGatewaysAndAFailedRelayCausesNoGap() {
         assertPasses(SHAPE, simulation -> {
             simulation.workload.setTrading(true);
-            // Spreads the traders up to the last gateways.
-            for (int count = 0; count < 40; count++) {
+            simulation.environment.fabric().addObserver(this::observeFrame);
+            // Moves traders at random until both subtrees and the third level have subscribers.
+            for (int count = 0;
+                    count < 200 && !servedByRelays.containsAll(List.of("gateway-3", "gateway-10"));
+                    count++) {
                 simulation.workload.reconnectRandomTrader();
                 simulation.runForMs(25);
+                servedByRelays.clear();
+                simulation.runForMs(25);
             }
-            simulation.environment.fabric().addObserver(this::observeFrame);
+            servedByOperators.clear();
             simulation.runForMs(1_000);
             assertThat(servedByOperators).containsExactly("gateway-0", "gateway-1");
             assertThat(servedByRelays).hasSizeGreaterThan(2);
