@@ -64,6 +64,7 @@ public final class EpollNetwork implements Network {
 
     private Thread pollingThread = Thread.currentThread();
     private boolean hasFreshEvents;
+    private int releasedSocketCount;
     private boolean isPolling;
     private boolean isClosed;
 
@@ -108,6 +109,7 @@ public final class EpollNetwork implements Network {
         }
         hasFreshEvents = false;
         isPolling = true;
+        releasedSocketCount = 0;
         try {
             int eventCount = runTasks() + runTimers();
             for (int remaining = scheduled.size(); remaining > 0 && !isClosed; remaining--) {
@@ -154,6 +156,15 @@ public final class EpollNetwork implements Network {
 
     void addTimer(long delayNs, Runnable action) {
         timers.add(new Timer(System.nanoTime() + delayNs, action));
+    }
+
+    /** Runs {@code release} now or, after many in one poll, later, so that a mass disconnect does not stall the open links. */
+    void releaseSocket(Runnable release) {
+        if (releasedSocketCount++ < TASKS_PER_POLL) {
+            release.run();
+        } else {
+            addTimer(0, release);
+        }
     }
 
     void enqueue(Selectable selectable) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
 /**
@@ -12,6 +13,11 @@ import java.util.concurrent.Executor;
  * alone uses all threads. Thread-safe.
  */
 final class RoundRobinExecutor {
+    private record Submission(Object source, Runnable task) {}
+
+    /** Submitters are event loops, which must not wait for a lock that a preempted pool thread holds. */
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+
     private final SequencedMap<Object, Queue<Runnable>> tasksBySource = new LinkedHashMap<>();
     private final Executor threads;
 
@@ -20,13 +26,16 @@ final class RoundRobinExecutor {
     }
 
     void submitTask(Object source, Runnable task) {
-        synchronized (this) {
-            tasksBySource.computeIfAbsent(source, _ -> new ArrayDeque<>(1)).add(task);
-        }
+        submissions.add(new Submission(source, task));
         threads.execute(() -> takeTask().run());
     }
 
     private synchronized Runnable takeTask() {
+        for (Submission submission; (submission = submissions.poll()) != null; ) {
+            tasksBySource
+                    .computeIfAbsent(submission.source, _ -> new ArrayDeque<>(1))
+                    .add(submission.task);
+        }
         Map.Entry<Object, Queue<Runnable>> first = tasksBySource.pollFirstEntry();
         Runnable task = first.getValue().remove();
         if (!first.getValue().isEmpty()) {

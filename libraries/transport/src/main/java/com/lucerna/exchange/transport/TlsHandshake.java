@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -53,8 +55,14 @@ final class TlsHandshake {
     }
 
     private static RoundRobinExecutor createExecutor(String threadPrefix) {
-        return new RoundRobinExecutor(Executors.newFixedThreadPool(
-                Math.clamp(CpuPlacement.PROCESSOR_COUNT / 4, 1, 4),
+        int threadCount = Math.clamp(CpuPlacement.PROCESSOR_COUNT / 4, 1, 4);
+        // Unlike the default queue, this one takes no lock.
+        return new RoundRobinExecutor(new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedTransferQueue<>(),
                 Thread.ofPlatform().name(threadPrefix, 0).daemon().factory()));
     }
 

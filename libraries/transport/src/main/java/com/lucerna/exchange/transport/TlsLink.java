@@ -439,7 +439,8 @@ final class TlsLink extends Selectable implements Link {
 
     private void finishClose() {
         state = State.CLOSED;
-        releaseResources();
+        setInterest(0);
+        network.releaseSocket(this::releaseResources);
         if (isAnnounced) {
             listener.onClose(this, closeReason);
         } else if (kind == LinkKind.INTERNAL) {

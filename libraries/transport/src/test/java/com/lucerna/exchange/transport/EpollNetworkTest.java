@@ -177,6 +177,19 @@ class EpollNetworkTest {
     }
 
     @Test
+    void releasesEverySocketOfAMassClose() {
+        Link first = openInternalLink();
+        for (int count = 1; count < 100; count++) {
+            networks.getLast().connect(address, LinkKind.INTERNAL, client);
+        }
+        pollUntil(() -> server.links.size() == 100 && client.links.size() == 100);
+        server.links.forEach(Link::close);
+        pollUntil(() -> client.closeReasons.size() == 100);
+        assertThat(server.closeReasons).hasSize(100);
+        assertThat(first.isOpen()).isFalse();
+    }
+
+    @Test
     void deliversTheLastFrameBeforeTheClose() {
         Link link = openInternalLink();
         send(link, new byte[] {42});
