@@ -10,6 +10,7 @@
   <modules>
     <module>libraries/protocol</module>
     <module>libraries/config</module>
+    <module>libraries/volume</module>
     <module>libraries/transport</module>
     <module>libraries/telemetry</module>
     <module>libraries/settlement</module>
@@ -28,9 +29,11 @@
     <module>clients/cli</module>
     <module>clients/examples/market-maker</module>
     <module>testing/support</module>
+    <module>testing/faults</module>
     <module>testing/reference</module>
     <module>testing/checker</module>
     <module>testing/simulator</module>
+    <module>testing/tools</module>
     <module>testing/system-tests</module>
     <module>bench/loadgen</module>
     <module>bench/engine</module>
@@ -70,6 +73,30 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <configuration>
+            <createDependencyReducedPom>false</createDependencyReducedPom>
+            <filters>
+              <filter>
+                <artifact>*:*</artifact>
+                <excludes>
+                  <exclude>META-INF/*.SF</exclude>
+                  <exclude>META-INF/*.RSA</exclude>
+                  <exclude>META-INF/*.DSA</exclude>
+                  <exclude>META-INF/MANIFEST.MF</exclude>
+                  <exclude>**/module-info.class</exclude>
+                  <exclude>librocksdbjni-linux-*.so</exclude>
+                </excludes>
+              </filter>
+            </filters>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin><artifactId>maven-clean-plugin</artifactId><version>3.5.0</version></plugin>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>

@@ -3,5 +3,8 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-parent</artifactId><version>0.1.0</version><relativePath>../../pom.xml</relativePath></parent>
   <artifactId>lucerna-test-support</artifactId>
-  <description>The seeded mutation of inputs that the other modules' tests share</description>
+  <description>What the other modules' tests share: seeded mutation of inputs, and a volume in memory</description>
+  <dependencies>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-volume</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
 </project>

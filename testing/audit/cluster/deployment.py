@@ -164,6 +164,7 @@ class Deployment:
             options.append("-Dlucerna.redirect.ports=" + ",".join(f"{old}={new}" for old, new in redirects.items()))
         environment = {
             "LUCERNA_JAVA_OPTIONS": " ".join(options),
+            "LUCERNA_TOOLS": "true",  # For the port redirects.
             "LD_PRELOAD": str(self._release.interposer),
             "AUDIT_CONTROL": str(machine.control_directory),
             "AUDIT_DISK": str(self.directory),
@@ -177,7 +178,7 @@ class Deployment:
         root = self._release.launcher.parents[1]
         script = 'source "$0/bin/java-home.sh"; exec "$JAVA_HOME/bin/java" $LUCERNA_JAVA_OPTIONS -cp "$0/lib/*" "$@"'
         options = ["--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED", "-Dlucerna.test.divergentFillInterval=1"]
-        main_class = "com.lucerna.exchange.launcher.upgrade.DivergentOperator"
+        main_class = "com.lucerna.exchange.faults.DivergentOperator"
         return ["bash", "-c", script, str(root), *options, main_class, *server.command[1:]]
 
     def add_cluster(self, generation: int) -> list[Server]:

@@ -25,8 +25,9 @@ def copy_release(build: Path, destination: Path) -> Release:
     shutil.copytree(build / "bin", destination / "bin")
     shutil.copytree(build / "deploy/systemd", destination / "deploy/systemd")
     (destination / "lib").mkdir()
-    jar = next(path for path in (build / "lib/lucerna.jar", build / "clients/cli/target/lucerna.jar") if path.exists())
-    shutil.copy(jar, destination / "lib")
+    checkout_jars = [build / "clients/cli/target/lucerna.jar", build / "testing/tools/target/lucerna-tools.jar"]
+    for jar in list(build.glob("lib/*.jar")) or checkout_jars:
+        shutil.copy(jar, destination / "lib")
     interposer, source = destination / "lib/interposer.so", Path(__file__).with_name("interposer.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-Wall", "-o", interposer, source, "-ldl"], check=True)
     return Release(destination / "bin/lucerna", interposer)

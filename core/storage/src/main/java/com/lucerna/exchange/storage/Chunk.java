@@ -1,6 +1,7 @@
 package com.lucerna.exchange.storage;
 
 import com.lucerna.exchange.storage.LogIndex.ChunkStart;
+import com.lucerna.exchange.volume.Volume;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.storage;
 
 import com.lucerna.exchange.storage.LogIndex.ChunkStart;
+import com.lucerna.exchange.volume.Volume;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.storage;
 
 import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.volume.Volume;
 import org.agrona.BitUtil;
 
 /**

@@ -6,6 +6,7 @@ import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.storage.LogIndex.ChunkStart;
 import com.lucerna.exchange.telemetry.Histogram;
 import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.volume.Volume;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.storage;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.volume.Volume;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the log of a stopped operator, or a copy of one, without changing it. {@link #tryRead} blocks and succeeds. */

@@ -2,6 +2,7 @@ package com.lucerna.exchange.storage;
 
 import com.lucerna.exchange.consensus.DiskCondition;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.volume.Volume;
 import java.security.SecureRandom;
 import java.util.List;
 import org.slf4j.Logger;

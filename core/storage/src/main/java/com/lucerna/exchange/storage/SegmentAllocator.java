@@ -1,6 +1,7 @@
 package com.lucerna.exchange.storage;
 
 import com.lucerna.exchange.storage.LogIndex.UsedSegment;
+import com.lucerna.exchange.volume.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

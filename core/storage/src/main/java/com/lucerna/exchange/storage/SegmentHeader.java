@@ -1,5 +1,6 @@
 package com.lucerna.exchange.storage;
 
+import com.lucerna.exchange.volume.VolumeFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,7 @@ import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.volume.Volume;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;

@@ -1,8 +1,10 @@
 package com.lucerna.exchange.storage;
 
-import static com.lucerna.exchange.storage.Volume.BLOCK_BYTES;
+import static com.lucerna.exchange.volume.Volume.BLOCK_BYTES;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

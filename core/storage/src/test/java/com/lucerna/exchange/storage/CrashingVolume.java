@@ -1,5 +1,7 @@
 package com.lucerna.exchange.storage;
 
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -3,6 +3,7 @@ package com.lucerna.exchange.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.storage.TestLog.Entry;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

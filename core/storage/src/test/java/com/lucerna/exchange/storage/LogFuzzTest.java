@@ -3,8 +3,11 @@ package com.lucerna.exchange.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.storage.TestLog.Entry;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

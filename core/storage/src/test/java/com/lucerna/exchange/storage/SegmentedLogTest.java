@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.storage.TestLog.Entry;
+import com.lucerna.exchange.volume.DirectVolume;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

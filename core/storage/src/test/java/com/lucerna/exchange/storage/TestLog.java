@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
+import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.volume.Volume;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

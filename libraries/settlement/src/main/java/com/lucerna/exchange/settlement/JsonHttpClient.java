@@ -1,6 +1,6 @@
 package com.lucerna.exchange.settlement;
 
-import com.lucerna.exchange.config.PortRedirects;
+import com.lucerna.exchange.config.PortMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,7 +23,9 @@ public final class JsonHttpClient implements AutoCloseable {
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public JsonHttpClient(URI baseUri, SSLContext sslContext) {
-        this.baseUri = PortRedirects.loadForThisProcess().redirect(baseUri).resolve("/v1/");
+        int port = PortMapper.loadProvider().mapPort(baseUri.getPort());
+        this.baseUri =
+                baseUri.resolve(port == baseUri.getPort() ? "/v1/" : "//" + baseUri.getHost() + ":" + port + "/v1/");
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.transport;
 
-import com.lucerna.exchange.config.PortRedirects;
+import com.lucerna.exchange.config.PortMapper;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -39,7 +39,7 @@ public final class EpollNetwork implements Network {
             new SourceQuota<>(Math.clamp(MAX_SOCKET_COUNT / 4, 1, 1 << 14));
 
     private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
-    private static final PortRedirects PORT_REDIRECTS = PortRedirects.loadForThisProcess();
+    private static final PortMapper PORT_MAPPER = PortMapper.loadProvider();
     private static final HostResolver RESOLVER = new HostResolver(InetAddress::getByName);
     private static final int TASKS_PER_POLL = 16;
 
@@ -94,8 +94,8 @@ public final class EpollNetwork implements Network {
         CompletableFuture<InetAddress> host = address.isUnresolved()
                 ? RESOLVER.resolveHost(address.getHostString())
                 : CompletableFuture.completedFuture(address.getAddress());
-        link.connect(host.thenApply(
-                resolved -> PORT_REDIRECTS.redirect(new InetSocketAddress(resolved, address.getPort()))));
+        link.connect(
+                host.thenApply(resolved -> new InetSocketAddress(resolved, PORT_MAPPER.mapPort(address.getPort()))));
         return link;
     }
 

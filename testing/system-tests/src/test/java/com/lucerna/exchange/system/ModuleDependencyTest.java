@@ -18,6 +18,7 @@ final class ModuleDependencyTest {
     private static final List<String> MODULES = List.of(
             "protocol",
             "config",
+            "volume",
             "transport",
             "telemetry",
             "engine",
@@ -33,6 +34,7 @@ final class ModuleDependencyTest {
             "webapi",
             "launcher",
             "console",
+            "faults",
             "checker",
             "simulator",
             "loadgen",

@@ -1,11 +1,11 @@
 package com.lucerna.exchange.loadgen.control;
 
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.faults.DiskThrottle;
+import com.lucerna.exchange.faults.NetworkFaults;
+import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.launcher.fault.DiskThrottle;
-import com.lucerna.exchange.launcher.fault.NetworkFaults;
-import com.lucerna.exchange.launcher.fault.ProcessFaults;
 import com.lucerna.exchange.loadgen.result.Metric;
 import com.lucerna.exchange.loadgen.session.RunClock;
 import com.lucerna.exchange.loadgen.session.RunContext;

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.loadgen.control;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.faults.DiskThrottle;
+import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.LocalCluster;
-import com.lucerna.exchange.launcher.fault.DiskThrottle;
-import com.lucerna.exchange.launcher.fault.NetworkFaults;
 import com.lucerna.exchange.loadgen.workload.Event;
 import com.lucerna.exchange.loadgen.workload.Event.FaultKind;
 import com.lucerna.exchange.loadgen.workload.Workload;

@@ -1,11 +1,11 @@
 package com.lucerna.exchange.loadgen.control;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.faults.DivergentOperator;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Waits;
-import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.workload.Event;

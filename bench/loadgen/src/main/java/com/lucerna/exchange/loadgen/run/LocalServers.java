@@ -1,8 +1,8 @@
 package com.lucerna.exchange.loadgen.run;
 
+import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
-import com.lucerna.exchange.launcher.fault.NetworkFaults;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.storage.LogSettings;

@@ -5,7 +5,7 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.SegmentedLog;
-import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.volume.Volume;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

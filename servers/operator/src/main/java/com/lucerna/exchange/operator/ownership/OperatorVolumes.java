@@ -7,9 +7,9 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.storage.DirectVolume;
 import com.lucerna.exchange.storage.OwnerTag;
-import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.volume.DirectVolume;
+import com.lucerna.exchange.volume.Volume;
 import java.nio.file.Path;
 
 /** The volumes of an operator, once they are known to be its own. */

@@ -7,7 +7,7 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.settlement.HttpRegistry;
-import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.volume.DirectVolume;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.snapshot.SnapshotCluster.Node;
@@ -11,7 +12,6 @@ import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPoller;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
-import com.lucerna.exchange.storage.MemoryVolume;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

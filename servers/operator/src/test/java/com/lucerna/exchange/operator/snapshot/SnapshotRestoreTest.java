@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
@@ -10,9 +11,8 @@ import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
-import com.lucerna.exchange.storage.MemoryVolume;
-import com.lucerna.exchange.storage.Volume;
-import com.lucerna.exchange.storage.VolumeFile;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.simulator.engine;
 
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.operator.execution.DelegatingEngine;
+import com.lucerna.exchange.faults.DelegatingEngine;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;

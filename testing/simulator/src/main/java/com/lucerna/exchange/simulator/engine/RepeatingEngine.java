@@ -2,7 +2,7 @@ package com.lucerna.exchange.simulator.engine;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.operator.execution.DelegatingEngine;
+import com.lucerna.exchange.faults.DelegatingEngine;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;

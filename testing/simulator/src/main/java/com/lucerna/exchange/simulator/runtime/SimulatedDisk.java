@@ -1,8 +1,8 @@
 package com.lucerna.exchange.simulator.runtime;
 
-import com.lucerna.exchange.storage.MemoryVolume;
-import com.lucerna.exchange.storage.Volume;
-import com.lucerna.exchange.storage.VolumeFile;
+import com.lucerna.exchange.fakes.MemoryVolume;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -9,11 +9,11 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.faults.DivergentOperator;
+import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
-import com.lucerna.exchange.launcher.fault.ProcessFaults;
-import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 

@@ -7,7 +7,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.registry.SqliteRegistry;
-import com.lucerna.exchange.storage.DirectVolume;
+import com.lucerna.exchange.volume.DirectVolume;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -8,7 +8,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.registry.StoredRegistry;
 import com.lucerna.exchange.settlement.Registry;
-import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.volume.Volume;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.file.FileSystem;

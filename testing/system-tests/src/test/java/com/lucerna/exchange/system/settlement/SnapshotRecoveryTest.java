@@ -3,11 +3,11 @@ package com.lucerna.exchange.system.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.MemberSignature;
+import com.lucerna.exchange.faults.DivergentOperator;
+import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
-import com.lucerna.exchange.launcher.fault.ProcessFaults;
-import com.lucerna.exchange.launcher.upgrade.DivergentOperator;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.system.cluster.TestExchange;
 import java.io.IOException;

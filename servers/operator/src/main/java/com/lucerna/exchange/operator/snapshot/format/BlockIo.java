@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.snapshot.format;
 
-import com.lucerna.exchange.storage.Volume;
-import com.lucerna.exchange.storage.VolumeFile;
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.nio.ByteBuffer;
 import org.agrona.ExpandableArrayBuffer;
 

@@ -4,7 +4,7 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.MerkleDomain;
 import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.engine.FrozenState;
-import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.volume.Volume;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;

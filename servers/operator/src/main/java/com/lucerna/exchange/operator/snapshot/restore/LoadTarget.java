@@ -7,7 +7,7 @@ import com.lucerna.exchange.operator.snapshot.format.BlockIo;
 import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
 import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
 import com.lucerna.exchange.operator.snapshot.store.Pacer;
-import com.lucerna.exchange.storage.VolumeFile;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.util.function.Supplier;
 import org.agrona.ExpandableArrayBuffer;
 

@@ -8,7 +8,7 @@ import com.lucerna.exchange.operator.snapshot.format.ChunkReader;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
-import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.volume.Volume;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

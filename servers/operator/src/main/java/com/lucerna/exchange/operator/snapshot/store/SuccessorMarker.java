@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.snapshot.store;
 
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
-import com.lucerna.exchange.storage.Volume;
+import com.lucerna.exchange.volume.Volume;
 
 /** An empty file whose name says which generation has taken over from this cluster. */
 public final class SuccessorMarker {

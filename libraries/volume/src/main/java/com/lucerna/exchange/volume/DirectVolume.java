@@ -1,4 +1,4 @@
-package com.lucerna.exchange.storage;
+package com.lucerna.exchange.volume;
 
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.launcher.fault;
+package com.lucerna.exchange.faults;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.storage;
+package com.lucerna.exchange.volume;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,6 +1,6 @@
-package com.lucerna.exchange.storage;
+package com.lucerna.exchange.volume;
 
-import static com.lucerna.exchange.storage.Volume.BLOCK_BYTES;
+import static com.lucerna.exchange.volume.Volume.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.operator.execution;
+package com.lucerna.exchange.faults;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EpochSchedule;

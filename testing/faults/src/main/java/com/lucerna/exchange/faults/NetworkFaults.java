@@ -1,4 +1,4 @@
-package com.lucerna.exchange.launcher.fault;
+package com.lucerna.exchange.faults;
 
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
@@ -41,7 +41,7 @@ public final class NetworkFaults implements AutoCloseable {
 
     private synchronized List<String> listJvmOptions(Node node) {
         return node.kind() == Node.Kind.OPERATOR
-                ? List.of("-Dlucerna.redirect.ports=" + redirects.computeIfAbsent(node, this::startRelays))
+                ? List.of("-D" + PortRedirects.PROPERTY + "=" + redirects.computeIfAbsent(node, this::startRelays))
                 : List.of();
     }
 

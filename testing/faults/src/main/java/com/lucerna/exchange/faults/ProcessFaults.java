@@ -1,4 +1,4 @@
-package com.lucerna.exchange.launcher.fault;
+package com.lucerna.exchange.faults;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.LocalCluster;

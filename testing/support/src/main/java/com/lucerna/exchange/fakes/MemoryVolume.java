@@ -1,5 +1,7 @@
-package com.lucerna.exchange.storage;
+package com.lucerna.exchange.fakes;
 
+import com.lucerna.exchange.volume.Volume;
+import com.lucerna.exchange.volume.VolumeFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.launcher.upgrade;
+package com.lucerna.exchange.faults;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
@@ -6,7 +6,6 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.operator.command.OperatorCommand;
-import com.lucerna.exchange.operator.execution.DelegatingEngine;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
