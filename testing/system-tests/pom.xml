@@ -9,6 +9,7 @@
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-market-maker-example</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-tools</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-reference</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

@@ -39,11 +39,6 @@ public final class LocalCluster implements AutoCloseable {
         this.statusClient = new StatusClient(deployment);
     }
 
-    /** Creates a deployment, and a cluster that is not started yet and dies with this process. */
-    public static LocalCluster create(Path directory, DeploymentPlan plan) {
-        return new LocalCluster(DeploymentBuilder.createDeployment(directory, plan), false);
-    }
-
     /** Stops later servers from taking CPUs of their own and from touching their heap ahead, for a light load. */
     public LocalCluster disableCpuPlacement() {
         isCpuPlacementEnabled = false;
@@ -77,7 +72,7 @@ public final class LocalCluster implements AutoCloseable {
         return this;
     }
 
-    /** Starts the operators of a cluster that {@link DeploymentBuilder#addGeneration} added. */
+    /** Starts the operators of a generation that was added to the deployment. */
     public void startGeneration(int generation, JavaLauncher launcher) {
         for (Node node : Node.listOperators(deployment, generation)) {
             setLauncher(node, launcher);

@@ -2,6 +2,8 @@ package com.lucerna.exchange.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.factory.Engines;
+import com.lucerna.exchange.engine.factory.WarmUpHistory;
 import com.lucerna.exchange.fuzzing.Mutator;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

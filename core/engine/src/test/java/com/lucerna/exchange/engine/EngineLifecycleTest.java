@@ -3,6 +3,8 @@ package com.lucerna.exchange.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.engine.factory.Engines;
+import com.lucerna.exchange.engine.factory.WarmUpHistory;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;

@@ -4,7 +4,7 @@ import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftCore;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
-import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.PrefetchHints;
 import com.lucerna.exchange.operator.handoff.CandidateLinks;

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.checkpoint.VerifyingKey;
-import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;

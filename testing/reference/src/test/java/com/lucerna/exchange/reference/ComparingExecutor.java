@@ -3,8 +3,8 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.FrozenState;
-import com.lucerna.exchange.engine.StateChunks;
 import com.lucerna.exchange.engine.StateRecord;
+import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
@@ -101,7 +101,7 @@ final class ComparingExecutor implements BatchExecutor {
 
     private static List<StateRecord> describeChunks(List<byte[]> chunks) {
         return chunks.stream()
-                .flatMap(chunk -> StateChunks.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream())
+                .flatMap(chunk -> ChunkDescriber.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream())
                 .toList();
     }
 

@@ -1,6 +1,8 @@
 package com.lucerna.exchange.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -34,16 +36,36 @@ final class ModuleDependencyTest {
             "webapi",
             "launcher",
             "console",
+            "cli",
+            "example",
+            // The modules of testing/ and bench/ follow the whole product.
+            "fuzzing",
+            "fakes",
             "faults",
+            "reference",
             "checker",
             "simulator",
             "loadgen",
-            "benchmarks",
-            "cli");
+            "benchmarks");
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages(ROOT_PACKAGE);
+
+    @Test
+    void everyClassBelongsToListedModule() {
+        assertThat(CLASSES.stream()
+                        .map(type -> type.getName()
+                                .substring(ROOT_PACKAGE.length() + 1)
+                                .split("[.]", 2)[0])
+                        .distinct())
+                .containsExactlyInAnyOrderElementsOf(MODULES);
+    }
+
+    @Test
+    void packagesFormNoCycle() {
+        slices().matching(ROOT_PACKAGE + ".(**)").should().beFreeOfCycles().check(CLASSES);
+    }
 
     @Test
     void modulesDependOnlyOnEarlierOnes() {

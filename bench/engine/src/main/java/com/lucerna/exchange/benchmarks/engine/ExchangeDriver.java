@@ -1,11 +1,11 @@
 package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;

@@ -1,8 +1,8 @@
 package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.factory.Engines;
 import java.io.PrintWriter;
 import org.HdrHistogram.Histogram;
 

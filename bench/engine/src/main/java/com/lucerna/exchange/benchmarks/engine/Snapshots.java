@@ -2,8 +2,8 @@ package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineRestorer;
-import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.factory.Engines;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;

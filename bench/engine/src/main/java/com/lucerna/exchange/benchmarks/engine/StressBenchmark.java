@@ -1,7 +1,7 @@
 package com.lucerna.exchange.benchmarks.engine;
 
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import java.io.PrintWriter;
 import org.HdrHistogram.Histogram;

@@ -7,8 +7,8 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.StateChunks;
 import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +68,7 @@ class SnapshotRoundTripTest {
     @Test
     void descriptionNamesEveryOrderInIdOrder() {
         List<Long> orderIds = Snapshots.encodeChunks(driver.getEngine().freeze()).stream()
-                .flatMap(chunk -> StateChunks.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream())
+                .flatMap(chunk -> ChunkDescriber.describeChunk(new UnsafeBuffer(chunk), 0, chunk.length).stream())
                 .filter(record -> record.table().equals("open_order"))
                 .map(record -> Long.valueOf(record.fields().getFirst().value()))
                 .toList();

@@ -3,6 +3,7 @@ package com.lucerna.exchange.loadgen.command;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.loadgen.calls.CallTimer;
 import com.lucerna.exchange.loadgen.calls.CallsExchange;
 import com.lucerna.exchange.loadgen.run.WorkDirectory;
@@ -63,7 +64,7 @@ final class CallsCommand implements Callable<Integer> {
         }
         try (var directory = new WorkDirectory(
                 Path.of(System.getProperty("java.io.tmpdir")), "lucerna-calls-", WorkDirectory.Retention.NOTHING)) {
-            LocalCluster cluster = directory.addResource(LocalCluster.create(
+            LocalCluster cluster = directory.addResource(DeploymentBuilder.createLocalCluster(
                     directory.getDeploymentPath(),
                     DeploymentPlan.createLocal(3, 2, 1, EPOCH_LENGTH_MS).withElectionTimeoutMs(500)));
             var exchange = new CallsExchange(

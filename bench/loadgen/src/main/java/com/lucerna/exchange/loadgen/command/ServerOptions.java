@@ -1,8 +1,8 @@
 package com.lucerna.exchange.loadgen.command;
 
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.launcher.DeploymentBuilder;
 import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.run.LocalServers;
 import com.lucerna.exchange.loadgen.run.Topology;

@@ -3,6 +3,7 @@ package com.lucerna.exchange.loadgen.run;
 import com.lucerna.exchange.faults.NetworkFaults;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.loadgen.control.Testbed;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.storage.LogSettings;
@@ -48,7 +49,7 @@ public final class LocalServers implements AutoCloseable {
                         GENESIS_EPOCH_MS)
                 .withBasePort(basePort)
                 .withElectionTimeoutMs(Math.max(electionTimeoutMs, (int) (10 * roundTripMs)));
-        cluster = LocalCluster.create(directory, plan);
+        cluster = DeploymentBuilder.createLocalCluster(directory, plan);
         if (!topology.isCpuPlacementEnabled()) {
             cluster.disableCpuPlacement();
         }

@@ -10,7 +10,6 @@ import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.launcher.DeploymentBuilder;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;

@@ -1,6 +1,6 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.StateChunks;
+import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.StateRecord;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -14,7 +14,11 @@ import org.agrona.DirectBuffer;
 public final class ChunkDescriber {
     private ChunkDescriber() {}
 
-    /** See {@link StateChunks#describeChunk}. */
+    /**
+     * Returns the records of one chunk of a frozen state, in encoding order.
+     *
+     * @throws StateFormatException if the chunk is malformed or of an unknown version
+     */
     public static List<StateRecord> describeChunk(DirectBuffer chunk, int offset, int length) {
         try (ChunkBuffer buffer = new ChunkBuffer()) {
             Section section = buffer.loadChunk(chunk, offset, length);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.StateChunks;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +89,7 @@ class StoredResultsTest {
         List<String> rows = new ArrayList<>();
         UnsafeBuffer chunk = new UnsafeBuffer(new byte[FrozenState.MAX_CHUNK_LENGTH]);
         for (int length; (length = view.encodeNextChunk(chunk, 0)) > 0; ) {
-            StateChunks.describeChunk(chunk, 0, length).stream()
+            ChunkDescriber.describeChunk(chunk, 0, length).stream()
                     .filter(record -> record.table().equals("result"))
                     .map(record -> record.fields().stream()
                             .limit(3)

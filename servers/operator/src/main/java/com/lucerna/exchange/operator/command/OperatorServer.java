@@ -4,7 +4,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.Engine;
-import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.AgentRole;
 import com.lucerna.exchange.operator.OperatorEnvironment;
 import com.lucerna.exchange.operator.OperatorNode;

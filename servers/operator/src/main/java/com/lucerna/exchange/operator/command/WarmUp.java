@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.command;
 
-import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.factory.Engines;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;

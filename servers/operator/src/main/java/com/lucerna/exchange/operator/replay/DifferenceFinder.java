@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
-import com.lucerna.exchange.engine.StateChunks;
 import com.lucerna.exchange.engine.StateRecord;
+import com.lucerna.exchange.engine.snapshot.ChunkDescriber;
 import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.LogEntry;
@@ -117,7 +117,7 @@ final class DifferenceFinder {
                                                 ClusterChunk.decode(buffer, 0, chunk.length())
                                                         .toString(),
                                                 ",? ")))
-                                : StateChunks.describeChunk(buffer, 0, chunk.length())));
+                                : ChunkDescriber.describeChunk(buffer, 0, chunk.length())));
         return records;
     }
 

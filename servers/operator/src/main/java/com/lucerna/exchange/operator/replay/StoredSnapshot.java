@@ -1,6 +1,6 @@
 package com.lucerna.exchange.operator.replay;
 
-import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;

@@ -2,12 +2,12 @@ package com.lucerna.exchange.reference.driver;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineRestorer;
-import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.factory.Engines;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package com.lucerna.exchange.simulator.engine;
 
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EngineRestorer;
-import com.lucerna.exchange.engine.Engines;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.faults.DelegatingEngine;
 import com.lucerna.exchange.operator.OperatorNode;
 import java.util.zip.CRC32C;

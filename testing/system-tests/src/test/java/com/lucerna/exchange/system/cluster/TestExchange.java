@@ -14,6 +14,7 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -47,7 +48,7 @@ public final class TestExchange implements AutoCloseable {
 
     public TestExchange(Path directory, long epochLengthMs) {
         DeploymentPlan plan = DeploymentPlan.createLocal(3, 2, 1, epochLengthMs);
-        cluster = LocalCluster.create(directory, plan);
+        cluster = DeploymentBuilder.createLocalCluster(directory, plan);
     }
 
     /** Starts the servers and lists the market. */

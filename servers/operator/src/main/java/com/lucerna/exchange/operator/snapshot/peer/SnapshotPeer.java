@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.snapshot.peer;
 
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.operator.snapshot.save.SnapshotServer;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The connection to another operator's {@link SnapshotServer}, and that operator's latest summary. */
+/** The connection to another operator's snapshot port, and that operator's latest summary. */
 public final class SnapshotPeer implements LinkListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotPeer.class);
     private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);

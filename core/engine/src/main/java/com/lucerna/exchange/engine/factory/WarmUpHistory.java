@@ -1,5 +1,8 @@
-package com.lucerna.exchange.engine;
+package com.lucerna.exchange.engine.factory;
 
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.memory.HashIndex;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageListWriter;

@@ -1,4 +1,4 @@
-package com.lucerna.exchange.launcher;
+package com.lucerna.exchange.launcher.provision;
 
 import static com.lucerna.exchange.config.Deployment.ADMINISTRATOR_NAME;
 import static com.lucerna.exchange.config.Deployment.FORMAT_VERSION;
@@ -16,8 +16,10 @@ import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.launcher.provision.PortAllocator;
-import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.FreePorts;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.transport.CertificateAuthority;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -62,6 +64,11 @@ public final class DeploymentBuilder {
     /** Creates a deployment for this machine, without an archive. */
     public static Deployment createDeployment(Path directory, DeploymentPlan plan) {
         return createDeployment(directory, plan, null, List.of(), Provisioner.createProvisioner(null));
+    }
+
+    /** Creates a deployment, and a cluster that is not started yet and dies with this process. */
+    public static LocalCluster createLocalCluster(Path directory, DeploymentPlan plan) {
+        return new LocalCluster(createDeployment(directory, plan), false);
     }
 
     /** Fills {@code directory}, which holds no deployment yet. It may hold a settings file. */

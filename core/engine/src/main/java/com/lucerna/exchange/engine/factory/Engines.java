@@ -1,5 +1,10 @@
-package com.lucerna.exchange.engine;
+package com.lucerna.exchange.engine.factory;
 
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 
 /** Creates and restores engines. */

@@ -1,10 +1,10 @@
-package com.lucerna.exchange.launcher;
+package com.lucerna.exchange.launcher.provision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.launcher.provision.Provisioner;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

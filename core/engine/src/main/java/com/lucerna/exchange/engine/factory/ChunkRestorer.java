@@ -1,5 +1,9 @@
-package com.lucerna.exchange.engine;
+package com.lucerna.exchange.engine.factory;
 
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.engine.SignatureVerifier;
+import com.lucerna.exchange.engine.StateFormatException;
 import com.lucerna.exchange.engine.snapshot.StateLoader;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import org.agrona.DirectBuffer;

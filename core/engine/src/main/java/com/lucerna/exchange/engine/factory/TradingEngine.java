@@ -1,5 +1,12 @@
-package com.lucerna.exchange.engine;
+package com.lucerna.exchange.engine.factory;
 
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.EpochSchedule;
+import com.lucerna.exchange.engine.FrozenState;
+import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.snapshot.StateEncoder;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
