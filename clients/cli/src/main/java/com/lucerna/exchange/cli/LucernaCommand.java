@@ -1,8 +1,8 @@
 package com.lucerna.exchange.cli;
 
+import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;

@@ -1,7 +1,7 @@
 package com.lucerna.exchange.launcher;
 
+import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 
 /** Starts {@code lucerna} commands of one build as child processes. */
 public record JavaLauncher(String classPath, String mainClass, List<String> jvmOptions) {
+    /** Compiles cold branches too, so that a rare event such as a failover does not deoptimize a busy thread. */
+    public static final List<String> COLD_BRANCH_OPTIONS =
+            List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
     private static final String MAIN_CLASS = "com.lucerna.exchange.cli.LucernaCommand";
     private static final List<String> REQUIRED_OPTIONS = List.of(
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",

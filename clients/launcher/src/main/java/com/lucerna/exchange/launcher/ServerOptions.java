@@ -1,6 +1,7 @@
 package com.lucerna.exchange.launcher;
 
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
+import com.lucerna.exchange.affinity.CpuPlacement;
+import com.lucerna.exchange.transport.Processors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +26,7 @@ final class ServerOptions {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx2g"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
-            if (isCpuPlacementEnabled && CpuPlacement.PROCESSOR_COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
+            if (isCpuPlacementEnabled && Processors.COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
                 options.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
             }
         }
@@ -33,9 +34,7 @@ final class ServerOptions {
             options.add("-D" + CpuPlacement.ENABLED_PROPERTY + "=false");
         }
         if (node.kind() == Node.Kind.OPERATOR || node.kind() == Node.Kind.GATEWAY) {
-            // Compiles cold branches too, so that an epoch end, a failover or a handoff does not deoptimize the order
-            // path.
-            options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+            options.addAll(JavaLauncher.COLD_BRANCH_OPTIONS);
         }
         String extraOptions =
                 Objects.requireNonNullElse(System.getenv(OPTIONS_VARIABLE), "").strip();

@@ -22,7 +22,7 @@ public final class RulesVersion {
         return rulesVersion >= OLDEST && rulesVersion <= CURRENT;
     }
 
-    static int checkSupported(int rulesVersion) {
+    public static int checkSupported(int rulesVersion) {
         if (!isSupported(rulesVersion)) {
             throw new IllegalArgumentException(
                     "rulesVersion=" + rulesVersion + " is outside [" + OLDEST + ", " + CURRENT + "]");

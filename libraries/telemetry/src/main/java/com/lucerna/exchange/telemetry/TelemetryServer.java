@@ -1,9 +1,9 @@
 package com.lucerna.exchange.telemetry;
 
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.transport.EventLoops;
-import com.lucerna.exchange.transport.ServerChannels;
-import com.lucerna.exchange.transport.SourceQuota;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
+import com.lucerna.exchange.transport.netty.EventLoops;
+import com.lucerna.exchange.transport.netty.ServerChannels;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpObjectAggregator;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.transport;
 
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import io.netty.channel.unix.NativeInetAddress;
 import io.netty.channel.unix.Socket;
 import io.netty.util.NetUtil;

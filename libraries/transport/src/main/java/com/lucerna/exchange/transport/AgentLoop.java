@@ -1,7 +1,5 @@
 package com.lucerna.exchange.transport;
 
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
-import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.lang.invoke.VarHandle;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one agent on its own thread. When {@code doWork} returns 0 the thread blocks until {@link #wake()}, an event of
- * its network, or a timeout. While it has a CPU of its own it polls instead.
+ * its network, or a timeout. While its {@link PollingPolicy} allows it, it polls instead.
  */
 public final class AgentLoop implements AutoCloseable {
     /** The exit code of a process that an agent's exception stopped. */
@@ -48,7 +46,7 @@ public final class AgentLoop implements AutoCloseable {
     /** The timeouts of the blocking calls since the last work, in total. */
     private long idleNs;
 
-    private @Nullable CpuRequest cpuRequest;
+    private @Nullable PollingPolicy pollingPolicy;
 
     /** Creates a server's loop: an exception of its agent stops the process at once. */
     public AgentLoop(String name) {
@@ -86,10 +84,10 @@ public final class AgentLoop implements AutoCloseable {
         return this;
     }
 
-    /** Asks for a CPU of the thread's own whenever it is busy. That saves a wake-up for each message. */
-    public AgentLoop requestCpu(CpuRequest request) {
+    /** Lets the thread poll whenever {@code policy} allows it. That saves a wake-up for each message. */
+    public AgentLoop setPollingPolicy(PollingPolicy policy) {
         checkNotStarted();
-        cpuRequest = request;
+        pollingPolicy = policy;
         return this;
     }
 
@@ -133,8 +131,8 @@ public final class AgentLoop implements AutoCloseable {
 
     private void runAgent(Agent agent) {
         try {
-            if (cpuRequest != null) {
-                CpuPlacement.submitRequest(cpuRequest);
+            if (pollingPolicy != null) {
+                pollingPolicy.registerThread();
             }
             agent.onStart();
             runUntilClosed(agent);
@@ -149,8 +147,8 @@ public final class AgentLoop implements AutoCloseable {
     private void runUntilClosed(Agent agent) throws Exception {
         try {
             while (!isClosed) {
-                if (cpuRequest != null && cpuRequest.isPollingAllowed()) {
-                    pollWhileAllowed(agent, cpuRequest);
+                if (pollingPolicy != null && pollingPolicy.isPollingAllowed()) {
+                    pollWhileAllowed(agent, pollingPolicy);
                 }
                 state.set(CHECKING);
                 if (runDutyCycle(agent) == 0 && !isClosed && state.compareAndSet(CHECKING, BLOCKED)) {
@@ -172,9 +170,9 @@ public final class AgentLoop implements AutoCloseable {
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
-    private void pollWhileAllowed(Agent agent, CpuRequest request) throws Exception {
+    private void pollWhileAllowed(Agent agent, PollingPolicy policy) throws Exception {
         state.set(NOTIFIED);
-        while (!isClosed && request.isPollingAllowed()) {
+        while (!isClosed && policy.isPollingAllowed()) {
             if (runDutyCycle(agent) == 0) {
                 // Kernel workers of this CPU run at once, and a hypervisor does not exit as it does on PAUSE.
                 Thread.yield();
@@ -187,8 +185,8 @@ public final class AgentLoop implements AutoCloseable {
         if (workCount > 0) {
             idleNs = 0;
         }
-        if (cpuRequest != null) {
-            cpuRequest.addWork(workCount);
+        if (pollingPolicy != null) {
+            pollingPolicy.addWork(workCount);
         }
         return workCount;
     }

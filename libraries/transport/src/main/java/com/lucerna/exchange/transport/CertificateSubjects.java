@@ -7,17 +7,17 @@ import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
 
 /** Encodes an identity as the certificate subject {@code CN=<role>-<generation>-<id>}. */
-final class CertificateSubjects {
+public final class CertificateSubjects {
     private static final Pattern SUBJECT =
             Pattern.compile("CN=(operator|gateway|registry|administrator|archive)-([0-9]{1,9})-([0-9]{1,9})");
 
     private CertificateSubjects() {}
 
-    static X500Principal createSubject(PeerIdentity identity) {
+    public static X500Principal createSubject(PeerIdentity identity) {
         return new X500Principal("CN=" + identity.formatCommonName());
     }
 
-    static PeerIdentity parseSubject(X500Principal subject) throws SSLException {
+    public static PeerIdentity parseSubject(X500Principal subject) throws SSLException {
         Matcher matcher = SUBJECT.matcher(subject.getName());
         if (!matcher.matches()) {
             throw new SSLException("the certificate names no role: subject=" + subject.getName());

@@ -1,6 +1,8 @@
 package com.lucerna.exchange.transport;
 
 import com.lucerna.exchange.config.PortMapper;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
+import com.lucerna.exchange.transport.tls.LinkBuffers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;

@@ -55,7 +55,7 @@ public record PemCertificate(String certificate, String privateKey) {
         }
     }
 
-    PrivateKey parsePrivateKey() throws GeneralSecurityException {
+    public PrivateKey parsePrivateKey() throws GeneralSecurityException {
         return SecretFiles.parsePrivateKey(privateKey);
     }
 

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.transport;
 
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
+import com.lucerna.exchange.transport.fairness.RoundRobinExecutor;
+import com.lucerna.exchange.transport.tls.LinkBuffers;
 import io.netty.channel.unix.Socket;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +56,7 @@ final class TlsHandshake {
     }
 
     private static RoundRobinExecutor createExecutor(String threadPrefix) {
-        int threadCount = Math.clamp(CpuPlacement.PROCESSOR_COUNT / 4, 1, 4);
+        int threadCount = Math.clamp(Processors.COUNT / 4, 1, 4);
         // Unlike the default queue, this one takes no lock.
         return new RoundRobinExecutor(new ThreadPoolExecutor(
                 threadCount,

@@ -2,6 +2,9 @@ package com.lucerna.exchange.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import com.lucerna.exchange.transport.tls.ByteQueue;
+import com.lucerna.exchange.transport.tls.LinkBuffers;
+import com.lucerna.exchange.transport.tls.TlsRecordLayer;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -2,6 +2,7 @@ package com.lucerna.exchange.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

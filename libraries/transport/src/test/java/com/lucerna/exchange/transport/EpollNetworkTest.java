@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.transport.PeerIdentity.Role;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

@@ -3,6 +3,8 @@ package com.lucerna.exchange.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.transport.PeerIdentity.Role;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
+import com.lucerna.exchange.transport.local.OffloadedNetwork;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;

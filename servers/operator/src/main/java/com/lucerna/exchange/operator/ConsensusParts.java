@@ -29,7 +29,7 @@ import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.transport.Network;
-import com.lucerna.exchange.transport.OffloadedNetwork;
+import com.lucerna.exchange.transport.local.OffloadedNetwork;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.Set;

@@ -18,7 +18,7 @@ import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
-import com.lucerna.exchange.transport.OffloadedNetwork;
+import com.lucerna.exchange.transport.local.OffloadedNetwork;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;

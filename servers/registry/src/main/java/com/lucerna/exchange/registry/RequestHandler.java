@@ -4,7 +4,7 @@ import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
-import com.lucerna.exchange.transport.SourceQuota;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi;
 
+import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
@@ -13,9 +14,8 @@ import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.telemetry.Metrics;
-import com.lucerna.exchange.transport.EventLoops;
 import com.lucerna.exchange.transport.Network;
-import com.lucerna.exchange.transport.cpu.CpuRequest;
+import com.lucerna.exchange.transport.netty.EventLoops;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.UserStream;
 import com.lucerna.exchange.webapi.account.WebAccount;

@@ -22,6 +22,7 @@ final class ModuleDependencyTest {
             "config",
             "volume",
             "transport",
+            "affinity",
             "telemetry",
             "engine",
             "consensus",

@@ -9,7 +9,7 @@ import com.lucerna.exchange.loadgen.run.Topology;
 import com.lucerna.exchange.loadgen.run.WorkDirectory;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import com.lucerna.exchange.loadgen.workload.WorkloadSource;
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
+import com.lucerna.exchange.transport.Processors;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ final class ServerOptions {
     }
 
     Topology chooseTopology(Workload workload) {
-        Topology defaults = Topology.chooseFor(workload, CpuPlacement.PROCESSOR_COUNT);
+        Topology defaults = Topology.chooseFor(workload, Processors.COUNT);
         return new Topology(
                 checkCount("--gateways", Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount())),
                 checkCount("--shards", Objects.requireNonNullElse(shardCount, defaults.shardCount())),

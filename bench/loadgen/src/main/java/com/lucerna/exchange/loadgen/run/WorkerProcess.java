@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.run;
 
+import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.loadgen.plan.IdOffsets;
@@ -7,7 +8,6 @@ import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.result.ProcessResult;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.worker.Progress;
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -114,11 +114,9 @@ final class WorkerProcess implements AutoCloseable {
                 "-XX:ConcGCThreads=2",
                 "-XX:-ZProactive",
                 "-XX:-UsePerfData",
-                // Compiles cold branches too, so that a crash or a fault does not deoptimize the load threads.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Xmx" + 4 * heapMib + "m"));
+        options.addAll(JavaLauncher.COLD_BRANCH_OPTIONS);
         if (topology.isCpuPlacementEnabled()) {
             options.addAll(List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch"));
         }

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.session;
 
+import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.SessionGroup;
@@ -14,7 +15,6 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.TimedAgent;
 import com.lucerna.exchange.transport.TlsCredentials;
-import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class ClientThread implements AutoCloseable {
         Deployment deployment = context.deployment();
         loop = new AgentLoop(name, failure::completeExceptionally);
         if (isCpuPlacementEnabled) {
-            loop.requestCpu(CpuRequest.forLoad());
+            loop.setPollingPolicy(CpuRequest.forLoad());
         }
         group = new SessionGroup(
                 loop.createNetwork(TlsCredentials.loadAuthority(deployment.getAuthorityCertificateFile())),

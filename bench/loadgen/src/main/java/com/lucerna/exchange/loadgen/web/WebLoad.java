@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.web;
 
+import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.config.Deployment;
@@ -14,8 +15,7 @@ import com.lucerna.exchange.loadgen.result.Timing;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.loadgen.workload.Flow;
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.transport.EventLoops;
-import com.lucerna.exchange.transport.cpu.CpuRequest;
+import com.lucerna.exchange.transport.netty.EventLoops;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;

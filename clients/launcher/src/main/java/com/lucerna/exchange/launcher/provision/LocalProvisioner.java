@@ -7,7 +7,7 @@ import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.transport.CertificateAuthority;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.transport.CertificateAuthority;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.nio.file.Path;
 
 /**

@@ -5,8 +5,8 @@ import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.transport.CertificateAuthority;
 import com.lucerna.exchange.transport.PemCertificate;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
 

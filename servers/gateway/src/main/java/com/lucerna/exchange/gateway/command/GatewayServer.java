@@ -1,5 +1,6 @@
 package com.lucerna.exchange.gateway.command;
 
+import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -16,12 +17,11 @@ import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
-import com.lucerna.exchange.transport.CertificateCheck;
-import com.lucerna.exchange.transport.InProcessNetwork;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
-import com.lucerna.exchange.transport.cpu.CpuRequest;
+import com.lucerna.exchange.transport.certificate.CertificateCheck;
+import com.lucerna.exchange.transport.local.InProcessNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -149,7 +149,7 @@ final class GatewayServer implements AutoCloseable {
             boolean isFeedShard = gateway.getRoles().isFeedShard(shardIndex);
             AgentLoop loop = isFeedShard
                     ? new AgentLoop("gateway-feed-" + shardIndex)
-                    : new AgentLoop("gateway-shard-" + shardIndex).requestCpu(CpuRequest.forServer());
+                    : new AgentLoop("gateway-shard-" + shardIndex).setPollingPolicy(CpuRequest.forServer());
             resources.push(loop);
             shardNetworks.add(new InProcessNetwork(loop.createNetwork(credentials), loop::wake));
             if (!isFeedShard) {

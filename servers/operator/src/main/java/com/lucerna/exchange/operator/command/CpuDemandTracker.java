@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.command;
 
+import com.lucerna.exchange.affinity.CpuDemand;
 import com.lucerna.exchange.operator.OperatorReport;
-import com.lucerna.exchange.transport.cpu.CpuDemand;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 

@@ -1,13 +1,13 @@
 package com.lucerna.exchange.operator.command;
 
+import com.lucerna.exchange.affinity.CpuDemand;
+import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.TelemetryServer;
-import com.lucerna.exchange.transport.cpu.CpuDemand;
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.operator.command;
 
+import com.lucerna.exchange.affinity.CpuPlacement;
+import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -25,8 +27,6 @@ import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.TlsCredentials;
-import com.lucerna.exchange.transport.cpu.CpuPlacement;
-import com.lucerna.exchange.transport.cpu.CpuRequest;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.EnumMap;
@@ -90,10 +90,10 @@ final class OperatorServer {
                 backgroundLoop::wake,
                 getLoop(AgentRole.CONSENSUS)::wake);
         TlsCredentials credentials = Futures.awaitResult(pendingCredentials);
-        writerLoop.requestCpu(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
-        getLoop(AgentRole.CONSENSUS).requestCpu(CpuRequest.forServer());
-        getLoop(AgentRole.ORDER_PORT).requestCpu(CpuRequest.forServer());
-        getLoop(AgentRole.ENGINE).requestCpu(CpuRequest.forServer());
+        writerLoop.setPollingPolicy(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
+        getLoop(AgentRole.CONSENSUS).setPollingPolicy(CpuRequest.forServer());
+        getLoop(AgentRole.ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
+        getLoop(AgentRole.ENGINE).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
         node = new OperatorNode(
                 spec,

@@ -4,8 +4,8 @@ import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
-import com.lucerna.exchange.transport.CertificateCheck;
 import com.lucerna.exchange.transport.PeerIdentity;
+import com.lucerna.exchange.transport.certificate.CertificateCheck;
 
 /** Compares an operator's key files with the configuration. */
 public final class OperatorKeys {

@@ -3,8 +3,8 @@ package com.lucerna.exchange.operator.command;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.affinity.CpuDemand;
 import com.lucerna.exchange.operator.command.CpuDemandTracker.Stage;
-import com.lucerna.exchange.transport.cpu.CpuDemand;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
 

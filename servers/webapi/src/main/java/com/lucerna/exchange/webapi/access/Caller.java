@@ -1,7 +1,7 @@
 package com.lucerna.exchange.webapi.access;
 
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.transport.SourceQuota;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
 import io.netty.channel.Channel;

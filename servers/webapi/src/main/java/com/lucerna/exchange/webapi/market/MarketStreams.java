@@ -2,7 +2,7 @@ package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionGroup;
-import com.lucerna.exchange.transport.SourceQuota;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Subscriber;
 import java.util.HashMap;

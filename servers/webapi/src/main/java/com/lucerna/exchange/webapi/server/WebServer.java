@@ -1,7 +1,7 @@
 package com.lucerna.exchange.webapi.server;
 
-import com.lucerna.exchange.transport.EventLoops;
-import com.lucerna.exchange.transport.ServerChannels;
+import com.lucerna.exchange.transport.netty.EventLoops;
+import com.lucerna.exchange.transport.netty.ServerChannels;
 import com.lucerna.exchange.webapi.access.Caller;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;

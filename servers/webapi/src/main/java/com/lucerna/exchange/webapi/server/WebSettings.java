@@ -1,7 +1,7 @@
 package com.lucerna.exchange.webapi.server;
 
 import com.lucerna.exchange.config.ConfigChecks;
-import com.lucerna.exchange.transport.SourceQuota;
+import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
 import java.util.List;

@@ -1,0 +1,72 @@
+package com.lucerna.exchange.affinity;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** The calls of {@code sched(7)} that the JDK lacks. A thread id is the kernel's; 0 is the calling thread. */
+final class SchedulerCalls {
+    /** The length of a {@code cpu_set_t}, which holds 1,024 CPUs. */
+    private static final int MASK_WORD_COUNT = 16;
+
+    private static final MethodHandle GET_AFFINITY = linkFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+
+    private SchedulerCalls() {}
+
+    /** Reads the id from {@code /proc}, because glibc has {@code gettid} only from version 2.30. */
+    static int getThreadId() {
+        try {
+            return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                    .getFileName()
+                    .toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the CPUs that a thread may run on, or none if it has ended. */
+    static BitSet getAffinity(int threadId) {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
+            invokeFunction(GET_AFFINITY, threadId, mask.byteSize(), mask);
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        }
+    }
+
+    /** Returns false if the thread has ended, or may use none of {@code cpus}. */
+    static boolean setAffinity(int threadId, BitSet cpus) {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_WORD_COUNT));
+            return invokeFunction(SET_AFFINITY, threadId, mask.byteSize(), mask) == 0;
+        }
+    }
+
+    private static int invokeFunction(MethodHandle function, Object... arguments) {
+        try {
+            return (int) function.invokeWithArguments(arguments);
+        } catch (Throwable e) {
+            throw new IllegalStateException("a scheduler call failed: arguments=" + Arrays.toString(arguments), e);
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+    }
+}
