@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen;
 
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.loadgen.plan.IdOffsets;
 import com.lucerna.exchange.loadgen.plan.RunPlan;
 import com.lucerna.exchange.loadgen.workload.WorkloadSource;
@@ -14,7 +15,7 @@ public final class Workloads {
 
     public static WorkloadSource loadSmoke(double scale, String... overrides) {
         return new WorkloadSource(
-                WorkloadSource.readText(DIRECTORY.resolve("smoke.toml")), scale, List.of(overrides), false);
+                TomlFiles.readText(DIRECTORY.resolve("smoke.toml")), scale, List.of(overrides), false);
     }
 
     public static RunPlan planSmoke(int workerCount, String... overrides) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -28,20 +29,39 @@ public final class TomlFiles {
 
     private TomlFiles() {}
 
-    public static ObjectNode readTree(Path file) {
+    public static String readText(Path file) {
         try {
             String text = Files.readString(file);
-            return MAPPER.readValue(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, ObjectNode.class);
+            return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         } catch (NoSuchFileException exception) {
             throw new UserInputException(file + " does not exist", exception);
         } catch (IOException exception) {
             throw new UserInputException("cannot read " + file + " as UTF-8 text: " + exception, exception);
-        } catch (JacksonException exception) {
-            String line = exception.getLocation() == null
-                    ? ""
-                    : " line " + exception.getLocation().getLineNr();
-            throw new UserInputException(file + line + ": " + exception.getOriginalMessage(), exception);
         }
+    }
+
+    public static ObjectNode readTree(Path file) {
+        return parseTree(readText(file), file.toString());
+    }
+
+    /** Parses {@code text}; {@code sourceName} starts each error message. */
+    public static ObjectNode parseTree(String text, String sourceName) {
+        try {
+            return MAPPER.readValue(text, ObjectNode.class);
+        } catch (JacksonException exception) {
+            String position = exception.getLocation() == null ? "" : describePosition(text, exception.getLocation());
+            throw new UserInputException(
+                    sourceName + position + " is not valid TOML: " + exception.getOriginalMessage(), exception);
+        }
+    }
+
+    /** Names the character too, because a no-break space or a curly quote looks correct in an editor. */
+    private static String describePosition(String text, TokenStreamLocation location) {
+        long offset = location.getCharOffset();
+        String character = offset >= 0 && offset < text.length()
+                ? " (" + Character.getName(text.codePointAt((int) offset)) + ")"
+                : "";
+        return " line " + location.getLineNr() + " column " + location.getColumnNr() + character;
     }
 
     public static <T> T read(Path file, Class<T> type) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.command;
 
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
@@ -8,7 +9,6 @@ import com.lucerna.exchange.loadgen.run.LocalServers;
 import com.lucerna.exchange.loadgen.run.Topology;
 import com.lucerna.exchange.loadgen.run.WorkDirectory;
 import com.lucerna.exchange.loadgen.workload.Workload;
-import com.lucerna.exchange.loadgen.workload.WorkloadSource;
 import com.lucerna.exchange.transport.Processors;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -84,7 +84,7 @@ final class ServerOptions {
 
     /** Creates the servers, which {@code directory} ends, and starts none. */
     Testbed createServers(WorkDirectory directory, Workload workload, Topology topology) {
-        String settings = settingsFile == null ? "" : WorkloadSource.readText(settingsFile);
+        String settings = settingsFile == null ? "" : TomlFiles.readText(settingsFile);
         Testbed testbed = directory
                 .addResource(new LocalServers(
                         directory.getDeploymentPath(), workload, topology, basePort, electionTimeoutMs, settings))

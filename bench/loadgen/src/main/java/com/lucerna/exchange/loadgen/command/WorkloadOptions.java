@@ -1,5 +1,6 @@
 package com.lucerna.exchange.loadgen.command;
 
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.loadgen.workload.WorkloadSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,6 @@ final class WorkloadOptions {
     private boolean skipsUnsupported;
 
     WorkloadSource loadSource(Path file) {
-        return new WorkloadSource(WorkloadSource.readText(file), scale, List.copyOf(overrides), skipsUnsupported);
+        return new WorkloadSource(TomlFiles.readText(file), scale, List.copyOf(overrides), skipsUnsupported);
     }
 }

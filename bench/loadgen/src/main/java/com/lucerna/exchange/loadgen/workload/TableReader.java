@@ -288,6 +288,9 @@ final class TableReader {
         if (!node.isString()) {
             throw createError(key, "is not a string");
         }
+        if (node.stringValue().isBlank()) {
+            throw createError(key, "is empty");
+        }
         return node.stringValue();
     }
 

@@ -1,16 +1,13 @@
 package com.lucerna.exchange.loadgen.workload;
 
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
  * The text of a workload file and the options that change its meaning.
@@ -18,16 +15,6 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param overrides assignments such as {@code phase.peak.duration_s=20}, applied before the scale
  */
 public record WorkloadSource(String text, double scale, List<String> overrides, boolean skipsUnsupported) {
-    private static final TomlMapper TOML = new TomlMapper();
-
-    public static String readText(Path file) {
-        try {
-            return Files.readString(file).replaceFirst("^\uFEFF", "");
-        } catch (IOException e) {
-            throw new UserInputException("Cannot read file=" + file + " as UTF-8 text: " + e, e);
-        }
-    }
-
     /** Returns a digest that is equal wherever the same workload runs with the same options. */
     public String computeDigest() {
         return UUID.nameUUIDFromBytes((text + scale + overrides).getBytes(StandardCharsets.UTF_8))
@@ -38,19 +25,9 @@ public record WorkloadSource(String text, double scale, List<String> overrides, 
         if (!(scale > 0 && scale <= 1e6)) {
             throw new UserInputException("scale=" + scale + " is outside (0, 1000000]");
         }
-        ObjectNode root = parseToml(text, "The workload file");
+        ObjectNode root = TomlFiles.parseTree(text, "The workload file");
         overrides.forEach(override -> applyOverride(root, override));
         return new WorkloadParser(new TableReader(root, "", scale), scale).parseWorkload(skipsUnsupported);
-    }
-
-    private static ObjectNode parseToml(String toml, String description) {
-        try {
-            return TOML.readValue(toml, ObjectNode.class);
-        } catch (JacksonException e) {
-            String line =
-                    e.getLocation() == null ? "" : " at line=" + e.getLocation().getLineNr();
-            throw new UserInputException(description + " is not valid TOML" + line + ": " + e.getOriginalMessage(), e);
-        }
     }
 
     private static void applyOverride(ObjectNode root, String override) {
@@ -70,7 +47,7 @@ public record WorkloadSource(String text, double scale, List<String> overrides, 
                 parent = parent.valueStream()
                         .filter(element -> element.path("name").asString("").equals(segment))
                         .findFirst()
-                        .orElse(TOML.missingNode());
+                        .orElse(MissingNode.getInstance());
             }
         }
         if (!(parent instanceof ObjectNode table)) {
@@ -79,6 +56,7 @@ public record WorkloadSource(String text, double scale, List<String> overrides, 
         }
         table.set(
                 segments[segments.length - 1],
-                parseToml("value = " + assignment[1], "--set " + override).get("value"));
+                TomlFiles.parseTree("value = " + assignment[1], "--set " + override)
+                        .get("value"));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.Workloads;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class WorkloadSourceTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             schema=2                                  | schema=2 is not an integer in [1, 1]
+            name=""                                   | name="" is empty
             flow.read_per_s=1                         | Unknown keys or values: flow.read_per_s.
             flow.mix={new=0.5, cancle=0.5}            | flow.mix.cancle
             phase.crash.pass.p98_ms=1                 | phase.1.pass.p98_ms
@@ -101,8 +103,7 @@ final class WorkloadSourceTest {
     void parsesEveryExample() throws IOException {
         try (Stream<Path> files = Files.list(Workloads.DIRECTORY)) {
             assertThat(files).isNotEmpty().allSatisfy(file -> {
-                Workload workload =
-                        new WorkloadSource(WorkloadSource.readText(file), 1, List.of(), false).parseWorkload();
+                Workload workload = new WorkloadSource(TomlFiles.readText(file), 1, List.of(), false).parseWorkload();
                 assertThat(file).hasFileName(workload.name() + ".toml");
             });
         }

@@ -3,10 +3,10 @@ package com.lucerna.exchange.launcher.doctor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.launcher.DeploymentBuilder;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package com.lucerna.exchange.system.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.launcher.DeploymentBuilder;
 import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
