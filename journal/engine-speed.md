@@ -343,3 +343,42 @@ run across batches would hide that wait, but an operator needs each batch's outp
 it costs the matching thread less than a handoff would. Decision: one thread.
 
 What is left is flat: prefetch stages a third, the first use of prefetched lines about a sixth, and no other line above 2%.
+
+**Result.** The round only won back what the new rules had cost. The final build took 1.01, 0.98 and 0.97 of the release's time on
+the exchange-core mix, and 1.01, 1.02 and 0.99 on the reference mix. Separate processes, alternating three times, gave 1.74 to 2.15
+million commands/s against the release's 1.84 to 2.32. Not prefetching the line after a single result gained nothing (1.00 to 1.03).
+
+## Figures of release 0.1.0
+
+The figures are from a 32-core AMD EPYC (family 26) virtual machine, on one thread unless a row says otherwise. The same build
+varies by a factor of 2 with the load on the neighbouring cores. On the exchange-core workload the engine **meets
+the required 2 million commands/s and misses the target of 4 million**. About half of its time is
+cache and TLB misses. Rows marked † are from a build that takes
+about 1.2 times as long for a command.
+
+| Measurement | Command | Result |
+| --- | --- | --- |
+| exchange-core mix, batches of 256, G1 | `engine --mix exchange-core` | 2.14 to 2.74 million commands/s in 18 replays by 6 processes, on an idle machine |
+| exchange-core itself, on 12 shards of a similar machine | Its own harness | 1.93 to 2.04 million commands/s |
+| Reference mix on 16 million orders (2.65 GB), batches of 20, ZGC | `risk-features` | 406 and 475 ns a command, and 1,210 on an overloaded core. The risk features, with funding every 30 s, add 11.5, 13.4 and 13.4% to the time without them |
+| Reference mix on 160 million orders (21.9 GB) † | `engine --resting-orders 160000000` | 2.44 million commands/s in one run, against 2.09 to 2.25 million on 16 million orders |
+| A cluster's log of the reference workload, in entries of 25 messages † | Replayed from memory | 490 and 560 ns a message. An entry takes 5 µs at the median; the longest have about 780 messages |
+| The same workload inside an operator, on 3 million orders † | `entry_execution_ns` | 590 to 910 ns a message |
+| `freeze()` | During that replay | 3 to 42 µs |
+| Encoding 16 million orders | After that replay | 2.2 to 3.7 s of CPU for 434 MB |
+| Restoring them from memory, with 3 helping threads (an operator uses 4) | The same | 3.6, 3.9 and 4.0 s; 20 s or more if the host must fault the memory in |
+| Liquidating 20,000 accounts † | `stress` | 183 ms of engine time in 945 batches; the longest took 0.6 ms |
+| Cancelling 1.16 million orders † | `stress` | 1.3 s in 34,822 batches, their other commands included; p99 117 µs, the longest 2.2 ms |
+| Determinism | `determinism` | Equal digests through a billion fills in three JVMs (ZGC, Serial, and G1 restoring from snapshots), and through 100 million in a fourth with C1 only |
+
+These ran on a cluster at 200,000 messages/s on 16 million orders and 32 cores, with `lucerna bench FILE`. The last run of the
+crash had 2 CPUs of steal.
+
+| Workload | p99 of the phase | p99 of the worst second | Other |
+| --- | --- | --- | --- |
+| `bench/workloads/crash.toml`, three runs | 2.1, 3.0 and 5.8 ms | 4.9, 6.3 and 9.8 ms | 25,900 accounts liquidated in 0.53, 0.55 and 0.85 s. The full feed's p99 was 8 to 20 ms |
+| `bench/workloads/million-cancel.toml`, two runs | 3.3 and 6.8 ms | 9.2 and **11.6** ms, against a bound of 10 | The second had 0.6 CPU of steal, and its calm seconds were at 3 to 9 ms |
+
+On the reference workload with stops and cancel-on-disconnect, nine phases with a risk scan every second alternated with nine
+at constant prices. The median ratio was 1.01 for p50 and 0.99 for p99, but single pairs ranged from 0.62 to 1.36 for p99
+([method](risk-feature-cost.md)). Rate limits cannot be turned off, and apply in both.

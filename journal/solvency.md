@@ -56,3 +56,8 @@ than a tenth of the seeds succeed under version 2.
 
 With price gaps, 11 of 4,000 seeds could withdraw more than the vault held. I had left two flows out of the hold: fees paid
 from a held gain, and insurance payments to an account whose price then recovered. Both were fixed together, and all 4,000 pass.
+
+## Rules version 2
+
+Under version 2, this engine and the released one gave equal output bytes and equal final snapshots on 2,000 random histories of
+400 batches, run side by side in one process.
