@@ -47,7 +47,8 @@ final class ConsensusAgent implements Agent {
 
         parts.verifier.sendHashes(nowNs, isHandoffUnderWay());
         parts.peers.flushLinks();
-        parts.hints.writeHints(Math.max(parts.raft.getCommitIndex(), parts.replica.getSubmittedIndex()));
+        parts.hints.writeHints(Math.max(
+                parts.raft.getCommitIndex(), parts.replica.getProgress().getSubmittedIndex()));
         if (parts.status.updateFeedStatus()) {
             reportUpdater.run();
         }
@@ -83,15 +84,17 @@ final class ConsensusAgent implements Agent {
             parts.replica.wakeEngine();
             workCount++;
         }
-        workCount += parts.replica.hashOutputs() + parts.verifier.verifyOutputs(nowNs);
-        parts.snapshots.setSignablePosition(parts.raft.isRecovered() ? parts.replica.getVerifiedPosition() : 0);
+        workCount += parts.replica.getHasher().hashOutputs() + parts.verifier.verifyOutputs(nowNs);
+        parts.snapshots.setSignablePosition(
+                parts.raft.isRecovered() ? parts.replica.getProgress().getVerifiedPosition() : 0);
         parts.electability.updateElectability();
         return workCount;
     }
 
     /** Returns whether SEAL or COMMIT is the last handoff entry, so that every delay lengthens the gap. */
     private boolean isHandoffUnderWay() {
-        return parts.replica.isRetired() || parts.replica.getCommittedState().getPhase() == HandoffPhase.SEALED;
+        return parts.replica.getControlEntries().isRetired()
+                || parts.replica.getSubmittedState().getPhase() == HandoffPhase.SEALED;
     }
 
     private void runTimers(long nowNs) {

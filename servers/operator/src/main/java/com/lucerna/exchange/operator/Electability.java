@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
@@ -15,6 +16,7 @@ final class Electability {
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final Replica replica;
+    private final ExecutionProgress progress;
     private final OrderPort orderPort;
     private final long createdNs;
     private volatile boolean isStopping;
@@ -25,6 +27,7 @@ final class Electability {
         this.spec = spec;
         this.raft = raft;
         this.replica = replica;
+        this.progress = replica.getProgress();
         this.orderPort = orderPort;
         createdNs = nowNs;
     }
@@ -51,7 +54,7 @@ final class Electability {
     }
 
     boolean isLagging() {
-        return raft.getCommitIndex() - replica.getHashedIndex()
+        return raft.getCommitIndex() - progress.getHashedIndex()
                 > spec.settings().pipelineSlotCount() / 4;
     }
 

@@ -21,7 +21,8 @@ final class LogPruner {
     void pruneLog() {
         isLogSpaceLow.set(parts.logSpace.isLow());
         SnapshotStatus status = parts.snapshots.getStatus();
-        long index = Math.min(status.prunableIndex(), parts.replica.getVerifiedIndex());
+        long index =
+                Math.min(status.prunableIndex(), parts.replica.getProgress().getVerifiedIndex());
         if (!parts.logSpace.isClosedToPins()) {
             if (parts.candidates.isPinning(status.certifiedEpoch())) {
                 return;

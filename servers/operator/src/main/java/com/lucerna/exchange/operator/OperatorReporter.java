@@ -75,10 +75,11 @@ final class OperatorReporter {
                 spec.getGeneration(),
                 spec.operatorId(),
                 consensus.status.getOrderStatus().role(),
-                replica.isActivated() && !replica.isRetired(),
+                replica.getControlEntries().isActivated()
+                        && !replica.getControlEntries().isRetired(),
                 raft.getTerm(),
-                replica.getCommittedState().getEpoch(),
-                replica.getVerifiedPosition(),
+                replica.getSubmittedState().getEpoch(),
+                replica.getProgress().getVerifiedPosition(),
                 consensus.status.getOrderStatus().admission(),
                 consensus.orderPort.getConnectedShardCount(),
                 consensus.logClock.getClockOffsetMs(),
@@ -104,34 +105,37 @@ final class OperatorReporter {
                 log.getLastIndex(),
                 log.getDurableIndex(),
                 raft.getCommitIndex(),
-                replica.getHashedIndex(),
-                replica.getVerifiedIndex(),
+                replica.getProgress().getHashedIndex(),
+                replica.getProgress().getVerifiedIndex(),
                 consensus.logSpace.getFreeBytes());
     }
 
     private OperatorReport.Execution describeExecution() {
         return new OperatorReport.Execution(
                 replica.isLoaded(),
-                replica.getCommittedState().getRulesVersion(),
-                replica.getOutlook().getPosition(),
-                replica.getOutlook().getTimeMs(),
+                replica.getSubmittedState().getRulesVersion(),
+                replica.getHasher().getOutlook().getPosition(),
+                replica.getHasher().getOutlook().getTimeMs(),
                 feed.getExecutedRequestCount(),
                 requestsPerSecond,
                 engine.getStateBytes(),
                 engine.getRestingOrderCount(),
                 engine.getMaxCheckpointStallNs(),
-                replica.getLastEpochEndTimeMs(),
-                replica.getOutlook().getNextEpochEndMs(replica.getOutlook().getTimeMs()),
+                replica.getEpochMeter().getStartTimeMs(),
+                replica.getHasher()
+                        .getOutlook()
+                        .getNextEpochEndMs(replica.getHasher().getOutlook().getTimeMs()),
                 consensus.restorer.getDivergenceCount(),
                 consensus.verifier.listDisagreeingOperators());
     }
 
     private OperatorReport.Handoff describeHandoff() {
-        ClusterState state = replica.getCommittedState();
+        ClusterState state = replica.getSubmittedState();
         long handoffEpoch = state.getPlan().handoffEpoch();
         long registeredEpoch = consensus.snapshots.getStatus().registeredEpoch();
         boolean isSuccessorActive = consensus.candidates.getActiveSuccessor() >= state.getGeneration();
-        boolean isImporting = consensus.importer != null && !replica.isActivated();
+        boolean isImporting =
+                consensus.importer != null && !replica.getControlEntries().isActivated();
         return new OperatorReport.Handoff(
                 state.getPhase(),
                 state.getPlan().announcementId(),
@@ -170,10 +174,10 @@ final class OperatorReporter {
         if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
             alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
         }
-        if (!replica.isRetired()) {
+        if (!replica.getControlEntries().isRetired()) {
             consensus.fitness.addAlarms(alarms);
         }
-        if (raft.getRole() == RaftRole.LEADER && !replica.isRetired()) {
+        if (raft.getRole() == RaftRole.LEADER && !replica.getControlEntries().isRetired()) {
             addLeaderAlarms(alarms);
         }
         alarms.addAll(consensus.snapshots.listCheckpointAlarms());
@@ -189,7 +193,8 @@ final class OperatorReporter {
             alarms.add("One more failure loses the majority: voterCount=" + voterCount);
         }
         long registeredEpoch = consensus.snapshots.getStatus().registeredEpoch();
-        if (replica.isActivated() && replica.getCommittedState().getEpoch() > registeredEpoch + 3) {
+        if (replica.getControlEntries().isActivated()
+                && replica.getSubmittedState().getEpoch() > registeredEpoch + 3) {
             alarms.add("No checkpoint was registered after epoch=" + registeredEpoch);
         }
     }

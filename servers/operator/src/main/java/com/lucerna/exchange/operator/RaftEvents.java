@@ -61,7 +61,7 @@ final class RaftEvents implements RaftListener {
 
     @Override
     public void onLogTruncated(long firstRemovedIndex, boolean wasCommitted) {
-        if (parts.replica.getSubmittedIndex() >= firstRemovedIndex) {
+        if (parts.replica.getProgress().getSubmittedIndex() >= firstRemovedIndex) {
             parts.restorer.requestRestore(
                     0,
                     "the executed entries from index=" + firstRemovedIndex + " were replaced, with wasCommitted="

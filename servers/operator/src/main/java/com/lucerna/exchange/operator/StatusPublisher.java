@@ -22,8 +22,9 @@ final class StatusPublisher {
     void publishStatus(long nowNs) {
         parts.appender.updateProjection(nowNs);
         parts.sequencer.updateAcceptance();
-        ClusterState state = parts.replica.getCommittedState();
-        int nextGeneration = parts.replica.isRetired() || state.getPhase().isPending()
+        ClusterState state = parts.replica.getSubmittedState();
+        int nextGeneration = parts.replica.getControlEntries().isRetired()
+                        || state.getPhase().isPending()
                 ? state.getPlan().generation()
                 : 0;
         orderStatus = orderStatus.withValues(
@@ -32,23 +33,23 @@ final class StatusPublisher {
                 parts.sequencer.getAdmission(nowNs),
                 parts.logSpace.isClosedToNewOrders(),
                 nextGeneration > spec.getGeneration() ? nextGeneration : 0);
-        parts.orderPort.publishStatus(orderStatus, parts.replica.getVerifiedPosition(), nowNs);
+        parts.orderPort.publishStatus(orderStatus, parts.replica.getProgress().getVerifiedPosition(), nowNs);
     }
 
     private OperatorRole getRole() {
         if (parts.sequencer.isAccepting()) {
             return OperatorRole.LEADER;
         }
-        if (parts.replica.isRetired()) {
+        if (parts.replica.getControlEntries().isRetired()) {
             return OperatorRole.RETIRED;
         }
         if (!parts.raft.isRecovered() || !parts.replica.isLoaded()) {
             return OperatorRole.RECOVERING;
         }
-        if (!parts.replica.isActivated()) {
+        if (!parts.replica.getControlEntries().isActivated()) {
             return OperatorRole.STANDBY;
         }
-        return parts.replica.hasVerifiedSinceLoad() && !parts.electability.isLagging()
+        return parts.replica.getProgress().hasVerifiedSinceLoad() && !parts.electability.isLagging()
                 ? OperatorRole.FOLLOWER
                 : OperatorRole.RECOVERING;
     }

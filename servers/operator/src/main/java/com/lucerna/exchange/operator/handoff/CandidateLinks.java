@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
@@ -56,6 +57,7 @@ public final class CandidateLinks extends FrameListener {
 
     private final RaftLog log;
     private final Replica replica;
+    private final ExecutionProgress executionProgress;
     private final GatewayReach gateways;
     private final NanoClock clock;
     private final long timeoutNs;
@@ -71,6 +73,7 @@ public final class CandidateLinks extends FrameListener {
     public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, GatewayReach gateways, NanoClock clock) {
         this.log = log;
         this.replica = replica;
+        this.executionProgress = replica.getProgress();
         this.gateways = gateways;
         this.clock = clock;
         timeoutNs = 3 * TimeUnit.MILLISECONDS.toNanos(spec.getLinkTimeoutMs());
@@ -78,7 +81,7 @@ public final class CandidateLinks extends FrameListener {
 
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
     public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
-        ClusterState state = replica.getCommittedState();
+        ClusterState state = replica.getSubmittedState();
         archivePin.sampleState(state.getEpoch(), state.getPosition(), nowNs);
         int workCount = 0;
         for (int i = 0; i < candidates.size(); i++) {
@@ -90,8 +93,8 @@ public final class CandidateLinks extends FrameListener {
             if (nowNs - candidate.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
                 candidate.lastStatusNs = nowNs;
                 writer.begin(statusEncoder)
-                        .verifiedPosition(isRecovered ? replica.getVerifiedPosition() : 0)
-                        .verifiedTimeMs(replica.getVerifiedTimeMs())
+                        .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
+                        .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))
                         .reachedShardCount(gateways.getStableCount());
                 writer.send(candidate.link, statusEncoder);

@@ -2,6 +2,9 @@ package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.ControlEntries;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
+import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.SnapshotService;
@@ -20,6 +23,9 @@ public final class CandidateReporter {
 
     private final OperatorSpec spec;
     private final Replica replica;
+    private final ControlEntries controlEntries;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final LogAppender appender;
     private final SnapshotService snapshots;
     private final GatewayReach gateways;
@@ -39,6 +45,9 @@ public final class CandidateReporter {
             long nowNs) {
         this.spec = spec;
         this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         this.appender = appender;
         this.snapshots = snapshots;
         this.gateways = gateways;
@@ -56,7 +65,7 @@ public final class CandidateReporter {
      * otherwise take for its own activation.
      */
     void checkActivation() {
-        ClusterState state = replica.getCommittedState();
+        ClusterState state = replica.getSubmittedState();
         if (state.getPhase() == HandoffPhase.COMMITTED
                 && state.getGeneration() == spec.getGeneration()
                 && !isOwnPlan(state.getPlan())) {
@@ -85,25 +94,25 @@ public final class CandidateReporter {
 
     boolean isReportDue(long nowNs) {
         if (!isDeciding()) {
-            return nowNs - lastReportNs >= INTERVAL_NS || replica.isActivated() != isActivationReported;
+            return nowNs - lastReportNs >= INTERVAL_NS || controlEntries.isActivated() != isActivationReported;
         }
         boolean isSealVerified =
-                replica.getCommittedState().getPhase() == HandoffPhase.SEALED && replica.isPhaseVerified();
+                replica.getSubmittedState().getPhase() == HandoffPhase.SEALED && controlEntries.isPhaseVerified();
         return nowNs - lastReportNs >= ANNOUNCED_INTERVAL_NS
-                || (isSealVerified && reportedPosition != replica.getVerifiedPosition());
+                || (isSealVerified && reportedPosition != progress.getVerifiedPosition());
     }
 
     void encodeReport(CandidateReportEncoder report, long nowNs) {
         lastReportNs = nowNs;
-        reportedPosition = replica.getVerifiedPosition();
-        isActivationReported = replica.isActivated();
+        reportedPosition = progress.getVerifiedPosition();
+        isActivationReported = controlEntries.isActivated();
         if (isReady()) {
-            replica.getHistory().copyHash(replica.getVerifiedIndex(), hash);
+            hasher.getHistory().copyHash(progress.getVerifiedIndex(), hash);
         }
         report.announcementId(getOwnAnnouncementId())
-                .neededEpoch(replica.isLoaded() ? replica.getCommittedState().getEpoch() : 0)
+                .neededEpoch(replica.isLoaded() ? replica.getSubmittedState().getEpoch() : 0)
                 .verifiedPosition(reportedPosition)
-                .verifiedTimeMs(replica.getVerifiedTimeMs())
+                .verifiedTimeMs(progress.getVerifiedTimeMs())
                 .isReady(FrameWriter.toFlag(isReady()))
                 .isActive(FrameWriter.toFlag(isActivationReported))
                 .putHash(hash, 0, hash.length);
@@ -113,11 +122,11 @@ public final class CandidateReporter {
         return appender.isReady()
                 && hasReproducedDigest()
                 && getMissingShardCount() == 0
-                && replica.getHistory().contains(replica.getVerifiedIndex());
+                && hasher.getHistory().contains(progress.getVerifiedIndex());
     }
 
     private long getOwnAnnouncementId() {
-        ClusterState state = replica.getCommittedState();
+        ClusterState state = replica.getSubmittedState();
         return state.getPhase().isPending() && isOwnPlan(state.getPlan())
                 ? state.getPlan().announcementId()
                 : 0;

@@ -1,6 +1,9 @@
 package com.lucerna.exchange.operator.handoff;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.replica.ControlEntries;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
+import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.sequencer.EpochEnder;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
@@ -30,6 +33,9 @@ public final class HandoffCoordinator implements EpochEnder {
     private final OperatorSettings settings;
     private final RaftNode raft;
     private final Replica replica;
+    private final ControlEntries controlEntries;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final LogAppender appender;
     private final CandidateLinks candidates;
     private final RegistryFeed registry;
@@ -63,6 +69,9 @@ public final class HandoffCoordinator implements EpochEnder {
         this.settings = settings;
         this.raft = raft;
         this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         this.appender = appender;
         this.candidates = candidates;
         this.registry = registry;
@@ -77,8 +86,9 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
     public boolean advanceHandoff(long nowNs) {
-        replica.observeActiveGeneration(Math.max(candidates.getActiveSuccessor(), registry.getConfirmedGeneration()));
-        replica.observeActiveGeneration(snapshots.getStatus().successorGeneration());
+        controlEntries.observeActiveGeneration(
+                Math.max(candidates.getActiveSuccessor(), registry.getConfirmedGeneration()));
+        controlEntries.observeActiveGeneration(snapshots.getStatus().successorGeneration());
         observeLag();
         if (!appender.isActiveLeader()) {
             return false;
@@ -100,7 +110,7 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** A green with slow syncs has a small lag just after each sync, so one sample does not show that it keeps up. */
     private void observeLag() {
-        ClusterState state = replica.getCommittedState();
+        ClusterState state = replica.getSubmittedState();
         CandidateProgress report =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? candidates.findReadyReport(state.getPlan()) : null;
         if (report != null && state.getTimeMs() - report.verifiedTimeMs >= settings.handoffMaxLagMs()) {
@@ -115,9 +125,9 @@ public final class HandoffCoordinator implements EpochEnder {
         CandidateProgress report = candidates.findReadyReport(state.getPlan());
         if (report != null
                 && report.verifiedPosition == state.getPosition()
-                && replica.getVerifiedIndex() >= sealIndex
-                && replica.getHistory().contains(sealIndex)) {
-            if (!replica.getHistory().hasHash(sealIndex, report.hash)) {
+                && progress.getVerifiedIndex() >= sealIndex
+                && hasher.getHistory().contains(sealIndex)) {
+            if (!hasher.getHistory().hasHash(sealIndex, report.hash)) {
                 return appendAbort("the new cluster has another output hash at SEAL");
             }
             lastPauseUs = TimeUnit.NANOSECONDS.toMicros(nowNs - sealTimeNs);
@@ -129,7 +139,7 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** Ends the committed epoch early, if this operator leads while it lasts. */
     public void requestEpochEnd() {
-        requestedEpoch = replica.getCommittedState().getEpoch();
+        requestedEpoch = replica.getSubmittedState().getEpoch();
     }
 
     @Override
@@ -140,11 +150,11 @@ public final class HandoffCoordinator implements EpochEnder {
 
     private boolean wasPostponedByEarlierLeader() {
         ClusterState state = appender.getProjectedState();
-        long startMs = replica.getLastEpochEndTimeMs();
+        long startMs = replica.getEpochMeter().getStartTimeMs();
         return isLastEpoch()
-                && state.getEpoch() == replica.getCommittedState().getEpoch()
+                && state.getEpoch() == replica.getSubmittedState().getEpoch()
                 && startMs > 0
-                && state.getTimeMs() >= replica.getOutlook().getNextEpochEndMs(startMs);
+                && state.getTimeMs() >= hasher.getOutlook().getNextEpochEndMs(startMs);
     }
 
     /**
@@ -163,7 +173,7 @@ public final class HandoffCoordinator implements EpochEnder {
         long waitedMs = timeMs - postponementStartMs;
         long maxWaitMs = Math.min(
                 MAX_POSTPONEMENT_MS,
-                (replica.getOutlook().getNextEpochEndMs(postponementStartMs) - postponementStartMs) / 2);
+                (hasher.getOutlook().getNextEpochEndMs(postponementStartMs) - postponementStartMs) / 2);
         return waitedMs < maxWaitMs
                 && (timeMs < unsteadyUntilMs
                         || getLagMs(timeMs)
@@ -206,10 +216,10 @@ public final class HandoffCoordinator implements EpochEnder {
         HandoffPlan announced = registry.getPendingAnnouncement();
         if (announced != null
                 && raft.isRecovered()
-                && replica.isActivated()
-                && !replica.isRetired()
-                && replica.isPhaseFinal()
-                && replica.getCommittedState().isAborted(announced.announcementId())) {
+                && controlEntries.isActivated()
+                && !controlEntries.isRetired()
+                && controlEntries.isPhaseFinal()
+                && replica.getSubmittedState().isAborted(announced.announcementId())) {
             snapshots.certifyAbort(announced.announcementId());
         }
     }

@@ -5,6 +5,9 @@ import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.ControlEntries;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
+import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
@@ -21,7 +24,9 @@ final class LogExport implements AutoCloseable {
 
     private final long streamId;
     private final RaftLog log;
-    private final Replica replica;
+    private final ControlEntries controlEntries;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final LogReader reader;
     private final LogEntry entry = new LogEntry();
     private final DataFrameBuilder<ExportedEntriesEncoder> frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
@@ -40,7 +45,9 @@ final class LogExport implements AutoCloseable {
         this.streamId = streamId;
         this.nextPosition = fromPosition;
         this.log = log;
-        this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         reader = log.openReader();
         frame.getEncoder().streamId(streamId);
     }
@@ -56,17 +63,19 @@ final class LogExport implements AutoCloseable {
     /** Sends a bounded run of entries, and returns the number of entries read. */
     int sendEntries(Link link, long nowNs, boolean isUrgent) {
         if (isPruned
-                || nextPosition > replica.getVerifiedPosition()
+                || nextPosition > progress.getVerifiedPosition()
                 || (isCaughtUp && !isUrgent && nowNs - lastSendNs < LIVE_INTERVAL_NS)) {
             return 0;
         }
         if (nextIndex == NO_INDEX) {
             // Each application entry has the next position, so only Raft's own entries make this too high.
-            nextIndex = replica.getVerifiedIndex() - (replica.getVerifiedPosition() - nextPosition);
+            nextIndex = progress.getVerifiedIndex() - (progress.getVerifiedPosition() - nextPosition);
         }
         long cycleLimit = Math.min(byteLimit, sentBytes + MAX_BYTES_PER_CYCLE);
         int readCount = 0;
-        while (readCount < MAX_ENTRIES_PER_CYCLE && sentBytes < cycleLimit && nextIndex <= replica.getVerifiedIndex()) {
+        while (readCount < MAX_ENTRIES_PER_CYCLE
+                && sentBytes < cycleLimit
+                && nextIndex <= progress.getVerifiedIndex()) {
             isPruned = isPruned || nextIndex <= log.getBaseIndex();
             if (isPruned || !reader.tryRead(nextIndex) || isUnwitnessedCommit()) {
                 break;
@@ -74,7 +83,7 @@ final class LogExport implements AutoCloseable {
             visitEntry();
             readCount++;
         }
-        isCaughtUp = nextIndex > replica.getVerifiedIndex();
+        isCaughtUp = nextIndex > progress.getVerifiedIndex();
         lastSendNs = nowNs;
         if (isPruned || !frame.isEmpty()) {
             frame.getEncoder().isPruned(FrameWriter.toFlag(isPruned));
@@ -85,7 +94,7 @@ final class LogExport implements AutoCloseable {
 
     /** Green trades once it has COMMIT, so this cluster must no longer be able to lose that entry and abort. */
     private boolean isUnwitnessedCommit() {
-        return !replica.isWitnessed(nextIndex)
+        return !controlEntries.isWitnessed(nextIndex)
                 && reader.getType() == EntryType.APPLICATION
                 && entry.wrap(reader.getBuffer(), reader.getOffset(), reader.getLength())
                                 .getKind()
@@ -111,7 +120,7 @@ final class LogExport implements AutoCloseable {
             frame.appendInt(reader.getLength());
             int copyOffset = frame.appendBytes(reader.getBuffer(), reader.getOffset(), reader.getLength());
             LogEntry.putExpectedHashPrefix(
-                    frame.getBuffer(), copyOffset, replica.getHistory().getHashPrefix(nextIndex));
+                    frame.getBuffer(), copyOffset, hasher.getHistory().getHashPrefix(nextIndex));
             sentBytes += reader.getLength();
             nextPosition++;
         }

@@ -4,6 +4,8 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
+import com.lucerna.exchange.operator.replica.ControlEntries;
+import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
@@ -51,6 +53,8 @@ public final class LogImporter implements OperatorLink.Handler {
     private final Network network;
     private final NanoClock clock;
     private final Replica replica;
+    private final ControlEntries controlEntries;
+    private final OutputHasher hasher;
     private final StateRestorer restorer;
     private final LogAppender appender;
     private final CandidateReporter reporter;
@@ -86,6 +90,8 @@ public final class LogImporter implements OperatorLink.Handler {
         this.network = network;
         this.clock = clock;
         this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
+        this.hasher = replica.getHasher();
         this.restorer = restorer;
         this.appender = appender;
         this.snapshots = snapshots;
@@ -101,9 +107,9 @@ public final class LogImporter implements OperatorLink.Handler {
 
     /** Dials blue until this cluster has a registered checkpoint, which also tells blue that it is no longer needed. */
     public void maintainLinks(long nowNs) {
-        ClusterState state = replica.getCommittedState();
-        isFinished |= replica.isRetired()
-                || (replica.isActivated()
+        ClusterState state = replica.getSubmittedState();
+        isFinished |= controlEntries.isRetired()
+                || (controlEntries.isActivated()
                         && (state.getPlan().generation() != spec.getGeneration()
                                 || snapshots.getStatus().registeredEpoch()
                                         >= state.getPlan().handoffEpoch()));
@@ -223,7 +229,7 @@ public final class LogImporter implements OperatorLink.Handler {
     public long getLagMs() {
         return sourceTimeMs == 0 || !replica.isLoaded()
                 ? -1
-                : Math.max(0, sourceTimeMs - replica.getOutlook().getTimeMs());
+                : Math.max(0, sourceTimeMs - hasher.getOutlook().getTimeMs());
     }
 
     public int getMissingShardCount() {

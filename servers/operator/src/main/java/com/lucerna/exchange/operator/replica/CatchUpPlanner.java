@@ -39,6 +39,8 @@ public final class CatchUpPlanner {
     private final EpochSplitter splitter;
     private final RaftNode raft;
     private final Replica replica;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final StateRestorer restorer;
     private final SnapshotService snapshots;
     private final List<Peer> peers;
@@ -73,6 +75,8 @@ public final class CatchUpPlanner {
             OperatorSpec spec, RaftNode raft, Replica replica, StateRestorer restorer, SnapshotService snapshots) {
         this.raft = raft;
         this.replica = replica;
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         this.restorer = restorer;
         this.snapshots = snapshots;
         minLimitBytes = spec.settings().catchUpReplayBytes();
@@ -82,7 +86,7 @@ public final class CatchUpPlanner {
 
     /** Returns the input position of the state, or 0 while there is none. */
     public long getPosition() {
-        return replica.isLoaded() ? replica.getCommittedState().getPosition() : 0;
+        return replica.isLoaded() ? replica.getSubmittedState().getPosition() : 0;
     }
 
     /** Returns the lowest input position of the snapshot that a peer should load, or 0. */
@@ -125,23 +129,28 @@ public final class CatchUpPlanner {
 
     /** On the active leader, returns whether the epoch should end now so that a restart replays less. */
     public boolean isEpochSplitDue() {
-        ClusterState state = replica.getCommittedState();
+        ClusterState state = replica.getSubmittedState();
         SnapshotStatus status = snapshots.getStatus();
         long timeMs = state.getTimeMs();
 
-        long scheduledEndMs = replica.getOutlook().getNextEpochEndMs(timeMs);
+        long scheduledEndMs = hasher.getOutlook().getNextEpochEndMs(timeMs);
         firstTimeMs = firstTimeMs == 0 ? timeMs : firstTimeMs;
-        long startMs = replica.getLastEpochEndTimeMs() > 0 ? replica.getLastEpochEndTimeMs() : firstTimeMs;
+        long startMs = replica.getEpochMeter().getStartTimeMs() > 0
+                ? replica.getEpochMeter().getStartTimeMs()
+                : firstTimeMs;
         // An announced handoff names its epoch, so an additional one would bring it forward.
         boolean isDue = !state.getPhase().isPending()
                 && !status.isSaving()
                 && splitter.isSplitDue(
-                        replica.getEpochEntryBytes(),
+                        replica.getEpochMeter().getEntryBytes(),
                         timeMs - startMs,
                         scheduledEndMs - timeMs,
                         status.lastSaveDurationMs());
         if (isDue) {
-            LOG.info("Dividing the busy epoch={} at entryBytes={}", state.getEpoch(), replica.getEpochEntryBytes());
+            LOG.info(
+                    "Dividing the busy epoch={} at entryBytes={}",
+                    state.getEpoch(),
+                    replica.getEpochMeter().getEntryBytes());
         }
         return isDue;
     }
@@ -182,10 +191,10 @@ public final class CatchUpPlanner {
             peer.targetPosition = getPosition() - replayCount;
             peer.targetTerm = raft.getTerm();
             peer.targetNs = nowNs;
-            peer.deferredIndex = Math.max(0, replica.getSubmittedIndex() - 2 * replayCount);
+            peer.deferredIndex = Math.max(0, progress.getSubmittedIndex() - 2 * replayCount);
             peer.certificateDeadlineNs = nowNs + CERTIFICATE_TIMEOUT_NS;
-            peer.awaitedEpoch = replica.getCommittedState().getEpoch()
-                    - (replica.getEpochStartPosition() >= peer.targetPosition ? 1 : 0);
+            peer.awaitedEpoch = replica.getSubmittedState().getEpoch()
+                    - (replica.getEpochMeter().getStartPosition() >= peer.targetPosition ? 1 : 0);
             peer.isWaitOver = false;
             peer.isTargetPublished = false;
             peer.hasEndedEpoch = false;
@@ -221,7 +230,7 @@ public final class CatchUpPlanner {
         boolean isEpochEndDue = canCertify
                 && !peer.hasEndedEpoch
                 && !isCheckpointInProgress
-                && replica.getEpochStartPosition() < peer.targetPosition;
+                && replica.getEpochMeter().getStartPosition() < peer.targetPosition;
         peer.hasEndedEpoch |= isEpochEndDue;
         return isEpochEndDue;
     }
@@ -240,6 +249,8 @@ public final class CatchUpPlanner {
 
     /** Returns the number of entries whose replay takes about as long as saving a snapshot. */
     private long getMaxReplayEntryCount() {
-        return Math.max(minLimitBytes, snapshots.getStatus().lastSnapshotBytes() / 2) / replica.getMeanEntryBytes();
+        return Math.max(minLimitBytes, snapshots.getStatus().lastSnapshotBytes() / 2)
+                / replica.getEpochMeter()
+                        .getMeanEntryBytes(replica.getSubmittedState().getPosition());
     }
 }

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a gateway witness each epoch end and handoff entry. A rollback can lose a committed entry that no gateway knows of,
- * so a snapshot, an ABORT certificate and the export of COMMIT wait for {@link Replica#isWitnessed}.
+ * so a snapshot, an ABORT certificate and the export of COMMIT wait for {@link ControlEntries#isWitnessed}.
  */
 public final class CommitWitnesses {
     private static final Logger LOG = LoggerFactory.getLogger(CommitWitnesses.class);
@@ -19,7 +19,7 @@ public final class CommitWitnesses {
 
     private final RaftNode raft;
     private final RaftLog log;
-    private final Replica replica;
+    private final ControlEntries controlEntries;
 
     private boolean isWaiting;
     private boolean hasTimedOut;
@@ -30,14 +30,14 @@ public final class CommitWitnesses {
     public CommitWitnesses(RaftNode raft, RaftLog log, Replica replica) {
         this.raft = raft;
         this.log = log;
-        this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
     }
 
     /** Returns the index of a committed entry of the current term that the gateways must be told of now, or 0. */
     public long pollNoticeIndex(long nowNs) {
-        long controlIndex = replica.getLastControlIndex();
+        long controlIndex = controlEntries.getLastControlIndex();
         long commitIndex = raft.getCommitIndex();
-        if (replica.isWitnessed(controlIndex) || !raft.hasLiveLeader() || !isOfCurrentTerm(commitIndex)) {
+        if (controlEntries.isWitnessed(controlIndex) || !raft.hasLiveLeader() || !isOfCurrentTerm(commitIndex)) {
             isWaiting = false;
             return 0;
         }
@@ -55,7 +55,7 @@ public final class CommitWitnesses {
                     controlIndex);
         }
         if (hasTimedOut) {
-            replica.saveWaitingSnapshot();
+            controlEntries.saveWaitingSnapshot();
         }
         return isDue ? commitIndex : 0;
     }
@@ -63,11 +63,11 @@ public final class CommitWitnesses {
     /** Handles a shard's report of the latest entry of this cluster that it knows, and of the cluster that it follows. */
     public void onWitnessReply(long entryTerm, long entryIndex, int activeGeneration) {
         hasTimedOut = false;
-        replica.observeActiveGeneration(activeGeneration);
+        controlEntries.observeActiveGeneration(activeGeneration);
         long index = Math.min(entryIndex, raft.getCommitIndex());
         if (entryTerm == raft.getTerm() && isOfCurrentTerm(index)) {
             isWaiting = false;
-            replica.markWitnessed(index);
+            controlEntries.markWitnessed(index);
         }
     }
 

@@ -31,6 +31,8 @@ public final class OutputVerifier {
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final Replica replica;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final HashHistory history;
     private final PeerLinks peers;
     private final HashClaims[] claims;
@@ -54,7 +56,9 @@ public final class OutputVerifier {
         this.spec = spec;
         this.raft = raft;
         this.replica = replica;
-        this.history = replica.getHistory();
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
+        this.history = hasher.getHistory();
         this.peers = peers;
         int operatorCount = spec.getOperatorCount();
         claims = new HashClaims[operatorCount];
@@ -101,15 +105,15 @@ public final class OutputVerifier {
     /** Compares the peers' hashes with this operator's, and advances the verified index or reports a divergence. */
     public int verifyOutputs(long nowNs) {
         followTerm();
-        long previousIndex = replica.getVerifiedIndex();
-        if (replica.isLoaded() && replica.getDivergence() == null) {
+        long previousIndex = progress.getVerifiedIndex();
+        if (replica.isLoaded() && hasher.getDivergence() == null) {
             if (isLeader()) {
                 verifyAsLeader(nowNs);
             } else if (leaderId != RaftNode.NO_NODE && raft.isRecovered()) {
                 verifyAsFollower();
             }
         }
-        return replica.getVerifiedIndex() == previousIndex ? 0 : 1;
+        return progress.getVerifiedIndex() == previousIndex ? 0 : 1;
     }
 
     /** Sends the hashes that peers lack. If {@code isUrgent}, the leader's do not wait for other frames. */
@@ -118,12 +122,12 @@ public final class OutputVerifier {
         if (!isLeader()) {
             if (leaderId != RaftNode.NO_NODE && raft.isRecovered()) {
                 // Later entries are of an earlier term, and this leader may replace them.
-                sendHash(leaderId, Math.min(replica.getHashedIndex(), raft.getReplicatedIndex()), nowNs);
+                sendHash(leaderId, Math.min(progress.getHashedIndex(), raft.getReplicatedIndex()), nowNs);
             }
-        } else if (replica.getVerifiedIndex() >= raft.getTermStartIndex()) {
+        } else if (progress.getVerifiedIndex() >= raft.getTermStartIndex()) {
             for (int peerId = 0; peerId < claims.length; peerId++) {
                 if (isUrgent || peers.hasUnflushedFrames(peerId) || nowNs - sentTimesNs[peerId] > MAX_NOTICE_DELAY_NS) {
-                    sendHash(peerId, replica.getVerifiedIndex(), nowNs);
+                    sendHash(peerId, progress.getVerifiedIndex(), nowNs);
                 }
             }
         }
@@ -153,18 +157,18 @@ public final class OutputVerifier {
     }
 
     private void verifyAsFollower() {
-        long maxIndex = Math.min(replica.getHashedIndex(), raft.getCommitIndex());
+        long maxIndex = Math.min(progress.getHashedIndex(), raft.getCommitIndex());
         for (HashClaims.Claim claim; (claim = claims[leaderId].pollClaim(maxIndex)) != null; ) {
-            if (!history.contains(claim.index) || claim.index <= replica.getVerifiedIndex()) {
+            if (!history.contains(claim.index) || claim.index <= progress.getVerifiedIndex()) {
                 continue;
             }
             if (!history.hasHash(claim.index, claim.hash)) {
-                replica.reportDivergence(Divergence.createOutvoted(
+                hasher.reportDivergence(Divergence.createOutvoted(
                         claim.position,
                         "a majority has " + claim + ", but this operator has " + history.describeIndex(claim.index)));
                 return;
             }
-            replica.markVerified(claim.term, claim.index, raft.getCommitIndex());
+            progress.markVerified(claim.term, claim.index, raft.getCommitIndex(), history);
         }
     }
 
@@ -178,18 +182,18 @@ public final class OutputVerifier {
         }
         // Equal hashes of a chain imply equal hashes at every earlier index.
         long majorityIndex = Math.min(findMajorityIndex(), raft.getCommitIndex());
-        if (majorityIndex > replica.getVerifiedIndex()
+        if (majorityIndex > progress.getVerifiedIndex()
                 && majorityIndex >= raft.getTermStartIndex()
                 && history.contains(majorityIndex)) {
-            replica.markVerified(term, majorityIndex, raft.getCommitIndex());
+            progress.markVerified(term, majorityIndex, raft.getCommitIndex(), history);
             lastProgressNs = nowNs;
         }
-        long hashedIndex = replica.getHashedIndex();
-        if (disagreeingCount == 0 || replica.getVerifiedIndex() >= Math.min(hashedIndex, raft.getCommitIndex())) {
+        long hashedIndex = progress.getHashedIndex();
+        if (disagreeingCount == 0 || progress.getVerifiedIndex() >= Math.min(hashedIndex, raft.getCommitIndex())) {
             lastProgressNs = nowNs;
         } else if (spec.getOperatorCount() - disagreeingCount < spec.getMajorityCount()) {
-            replica.reportDivergence(Divergence.createOutvoted(
-                    replica.getVerifiedPosition() + 1,
+            hasher.reportDivergence(Divergence.createOutvoted(
+                    progress.getVerifiedPosition() + 1,
                     "operators " + listDisagreeingOperators() + " disagree with "
                             + history.describeIndex(hashedIndex)));
         } else if (nowNs - lastProgressNs
@@ -204,7 +208,7 @@ public final class OutputVerifier {
     }
 
     private void compareClaims(int peerId) {
-        for (HashClaims.Claim claim; (claim = claims[peerId].pollClaim(replica.getHashedIndex())) != null; ) {
+        for (HashClaims.Claim claim; (claim = claims[peerId].pollClaim(progress.getHashedIndex())) != null; ) {
             if (!history.contains(claim.index)) {
                 continue;
             }
@@ -238,8 +242,8 @@ public final class OutputVerifier {
     }
 
     private void reportTie(long index) {
-        replica.reportDivergence(Divergence.createTie(
-                replica.getVerifiedPosition() + 1,
+        hasher.reportDivergence(Divergence.createTie(
+                progress.getVerifiedPosition() + 1,
                 "no output hash has a majority; this operator has " + history.describeIndex(index)));
     }
 

@@ -29,6 +29,9 @@ public final class StateRestorer {
     private final RaftNode raft;
     private final RaftLog log;
     private final Replica replica;
+    private final ControlEntries controlEntries;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final SnapshotService snapshots;
     private final Supplier<Engine> genesisFactory;
     private final UnaryOperator<Engine> engineDecorator;
@@ -61,6 +64,9 @@ public final class StateRestorer {
         this.raft = raft;
         this.log = log;
         this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         this.snapshots = snapshots;
         this.genesisFactory = genesisFactory;
         this.engineDecorator = engineDecorator;
@@ -91,7 +97,7 @@ public final class StateRestorer {
             requestRestore(0, "no later snapshot appeared");
         }
         long minIndex = Math.max(log.getBaseIndex(), raft.getRequiredSnapshotIndex());
-        long reachableIndex = replica.isLoaded() ? replica.getSubmittedIndex() : requestedIndex;
+        long reachableIndex = replica.isLoaded() ? progress.getSubmittedIndex() : requestedIndex;
         if (requestedReason == null && reachableIndex < minIndex) {
             requestRestore(replica.isLoaded() ? 0 : request.minPosition(), "the log is pruned to index=" + minIndex);
         }
@@ -117,10 +123,10 @@ public final class StateRestorer {
     private void checkState(long nowNs) {
         long outvotedEpoch = snapshots.getStatus().outvotedEpoch();
         if (outvotedEpoch > replica.getBaseEpoch()) {
-            replica.reportDivergence(Divergence.createOutvoted(
-                    replica.getVerifiedPosition(), "the state digest of epoch=" + outvotedEpoch + " has no majority"));
+            hasher.reportDivergence(Divergence.createOutvoted(
+                    progress.getVerifiedPosition(), "the state digest of epoch=" + outvotedEpoch + " has no majority"));
         }
-        Divergence divergence = replica.getDivergence();
+        Divergence divergence = hasher.getDivergence();
         if (divergence != null) {
             healDivergence(divergence, nowNs);
         } else if (replica.getRequiredPosition() > 0) {
@@ -133,10 +139,10 @@ public final class StateRestorer {
         divergenceCount++;
         lastDivergence = divergence.description();
         String evidence = lastDivergence + "\nlast verified: "
-                + replica.getHistory().describeIndex(replica.getVerifiedIndex()) + "\nrestored from epoch="
-                + replica.getBaseEpoch() + "\ncommitted state: " + replica.getCommittedState() + "\n";
+                + hasher.getHistory().describeIndex(progress.getVerifiedIndex()) + "\nrestored from epoch="
+                + replica.getBaseEpoch() + "\nsubmitted state: " + replica.getSubmittedState() + "\n";
         LOG.error("Operator id={} stops serving and signing: {}", spec.operatorId(), evidence);
-        snapshots.saveEvidence("divergence-after-position-" + replica.getVerifiedPosition() + ".txt", evidence);
+        snapshots.saveEvidence("divergence-after-position-" + progress.getVerifiedPosition() + ".txt", evidence);
         isAwaitingLaterSnapshot = divergence.isOutvoted() && outvotedBaseEpoch == replica.getBaseEpoch();
         if (divergence.isOutvoted()) {
             outvotedBaseEpoch = replica.getBaseEpoch();
@@ -145,7 +151,7 @@ public final class StateRestorer {
         String reason = "it diverged at or before position=" + divergence.position();
         if (!isAwaitingLaterSnapshot) {
             requestRestore(0, reason);
-        } else if (replica.isActivated()) {
+        } else if (controlEntries.isActivated()) {
             requestRestore(replica.getBasePosition() + 1, reason);
         } else {
             // The imported entries may be ones that the source cluster has lost, and only its snapshots lead past them.

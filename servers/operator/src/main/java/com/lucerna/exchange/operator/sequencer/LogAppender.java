@@ -1,6 +1,8 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.replica.ControlEntries;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
@@ -23,6 +25,8 @@ public final class LogAppender {
     private final int maxOutstandingCount;
     private final RaftNode raft;
     private final Replica replica;
+    private final ControlEntries controlEntries;
+    private final ExecutionProgress progress;
     private final LogEntry entry = new LogEntry();
     /** The index, the length and the append time of each of the appended entries that are not yet done. */
     private final LongArrayQueue outstanding = new LongArrayQueue();
@@ -45,6 +49,8 @@ public final class LogAppender {
         this.maxOutstandingCount = spec.settings().pipelineSlotCount() / 2;
         this.raft = raft;
         this.replica = replica;
+        this.controlEntries = replica.getControlEntries();
+        this.progress = replica.getProgress();
     }
 
     /** Observes changes of leadership and the progress of appended entries. Call it in every duty cycle. */
@@ -55,15 +61,15 @@ public final class LogAppender {
         }
         if (projectedTerm == NO_TERM && replica.isLoaded() && raft.canPropose()) {
             long ownLastIndex = lastAppendedTerm == raft.getTerm() ? lastAppendedIndex : 0;
-            if (replica.getHashedIndex() >= Math.max(raft.getTermStartIndex(), ownLastIndex)) {
-                projectedState = replica.getCommittedState().copy();
+            if (progress.getHashedIndex() >= Math.max(raft.getTermStartIndex(), ownLastIndex)) {
+                projectedState = replica.getSubmittedState().copy();
                 projectedTerm = raft.getTerm();
                 outstanding.clear();
                 outstandingBytes = 0;
             }
         }
         // An importing leader must not wait for verification: followers that start from later snapshots report nothing.
-        long doneIndex = replica.isActivated() ? replica.getVerifiedIndex() : replica.getHashedIndex();
+        long doneIndex = controlEntries.isActivated() ? progress.getVerifiedIndex() : progress.getHashedIndex();
         if (outstanding.isEmpty() || outstanding.peekLong() <= doneIndex) {
             lastProgressNs = nowNs;
         }
@@ -82,8 +88,8 @@ public final class LogAppender {
     /** Returns whether it {@link #isReady()} and its cluster is the active one, now and at the end of the log. */
     public boolean isActiveLeader() {
         return isReady()
-                && replica.isActivated()
-                && !replica.isRetired()
+                && controlEntries.isActivated()
+                && !controlEntries.isRetired()
                 && projectedState.getGeneration() == generation;
     }
 

@@ -6,6 +6,8 @@ import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.Watermark;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
+import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.OutputRecord;
@@ -20,7 +22,8 @@ public final class OutputReleaser {
     private static final int FEED_WAKE_BACKLOG = 32;
 
     private final RaftNode raft;
-    private final Replica replica;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final Pipeline pipeline;
     private final OrderPort port;
     private final Runnable wakeFeed;
@@ -33,7 +36,8 @@ public final class OutputReleaser {
     public OutputReleaser(
             int generation, RaftNode raft, Replica replica, Pipeline pipeline, OrderPort port, Runnable wakeFeed) {
         this.raft = raft;
-        this.replica = replica;
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         this.pipeline = pipeline;
         this.port = port;
         this.wakeFeed = wakeFeed;
@@ -42,10 +46,10 @@ public final class OutputReleaser {
 
     /** Releases or discards the slots that can leave, and returns their count. */
     public int releaseOutputs() {
-        watermark.setEntry(replica.getVerifiedTerm(), replica.getVerifiedIndex());
+        watermark.setEntry(progress.getVerifiedTerm(), progress.getVerifiedIndex());
         int slotCount = 0;
         for (Slot slot; (slot = pipeline.peekUnreleased()) != null; slotCount++) {
-            boolean isReleasable = replica.isCurrentSlot(pipeline.getReleasedCount()) && slot.kind != Slot.Kind.LOAD;
+            boolean isReleasable = hasher.isCurrentSlot(pipeline.getReleasedCount()) && slot.kind != Slot.Kind.LOAD;
             slot.isVerified = isReleasable && slot.index <= watermark.getIndex();
             // A replay cannot be verified before its end, so its oldest outputs must make room.
             if (isReleasable && !slot.isVerified && !pipeline.isUnreleasedBacklogFull()) {

@@ -3,6 +3,8 @@ package com.lucerna.exchange.operator.sequencer;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.replica.EngineOutlook;
+import com.lucerna.exchange.operator.replica.ExecutionProgress;
+import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
@@ -31,6 +33,8 @@ public final class Sequencer {
     private final OperatorSettings settings;
     private final RaftNode raft;
     private final Replica replica;
+    private final OutputHasher hasher;
+    private final ExecutionProgress progress;
     private final LogAppender appender;
     private final LogClock clock;
     private final EpochEnder epochEnder;
@@ -57,6 +61,8 @@ public final class Sequencer {
         this.settings = settings;
         this.raft = raft;
         this.replica = replica;
+        this.hasher = replica.getHasher();
+        this.progress = replica.getProgress();
         this.appender = appender;
         this.clock = clock;
         this.epochEnder = epochEnder;
@@ -76,7 +82,7 @@ public final class Sequencer {
             inputs.clear();
             reads.refuseReads();
             registry.setDepositCursor(-1);
-        } else if (!isAccepting && canAppendBatches() && replica.getVerifiedIndex() >= raft.getTermStartIndex()) {
+        } else if (!isAccepting && canAppendBatches() && progress.getVerifiedIndex() >= raft.getTermStartIndex()) {
             isAccepting = true;
             acceptingTerm = raft.getTerm();
             queuedDepositNumber = 0;
@@ -136,13 +142,13 @@ public final class Sequencer {
 
     private boolean isEpochEndDue(ClusterState state, long timeMs) {
         return epochEnder.isEpochEndRequested()
-                || (state.getTimeMs() > 0 && timeMs >= replica.getOutlook().getNextEpochEndMs(state.getTimeMs()))
-                || (state.getEpoch() == replica.getCommittedState().getEpoch()
-                        && logSpace.isEpochTooLarge(replica.getEpochEntryBytes()));
+                || (state.getTimeMs() > 0 && timeMs >= hasher.getOutlook().getNextEpochEndMs(state.getTimeMs()))
+                || (state.getEpoch() == replica.getSubmittedState().getEpoch()
+                        && logSpace.isEpochTooLarge(replica.getEpochMeter().getEntryBytes()));
     }
 
     private boolean isBatchDue(ClusterState state, long timeMs) {
-        EngineOutlook outlook = replica.getOutlook();
+        EngineOutlook outlook = hasher.getOutlook();
         int outstandingCount = appender.getOutstandingCount();
         if (outstandingCount >= BatchWindow.getMaxPartialCount(outlook.hasPendingWork(), outlook.getExecutionNs())) {
             return inputs.hasFullBatch();
@@ -159,7 +165,7 @@ public final class Sequencer {
     }
 
     private void queueDeposits() {
-        long creditedNumber = replica.getOutlook().getDepositCursor();
+        long creditedNumber = hasher.getOutlook().getDepositCursor();
         registry.setDepositCursor(creditedNumber);
         queuedDepositNumber = Math.max(queuedDepositNumber, creditedNumber);
         List<RegistryFeed.Deposit> deposits = registry.getDeposits();
@@ -186,7 +192,7 @@ public final class Sequencer {
     /** Submits the reads whose entries are committed, and returns their count. */
     public int submitReads(Pipeline pipeline) {
         return isAccepting && replica.isLoaded()
-                ? reads.submitReads(pipeline, replica.getSubmittedIndex(), acceptingTerm)
+                ? reads.submitReads(pipeline, progress.getSubmittedIndex(), acceptingTerm)
                 : 0;
     }
 
@@ -213,7 +219,7 @@ public final class Sequencer {
 
     /** Returns the log time that an entry would get now. */
     long getLogTimeMs() {
-        ClusterState state = isAccepting ? appender.getProjectedState() : replica.getCommittedState();
+        ClusterState state = isAccepting ? appender.getProjectedState() : replica.getSubmittedState();
         return clock.getLogTimeMs(state.getTimeMs());
     }
 }

@@ -2,19 +2,14 @@ package com.lucerna.exchange.operator.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.config.ClusterConfig;
-import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
-import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.engine.OutputBuffer;
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.Slot;
 import com.lucerna.exchange.operator.link.ServingStatus;
-import com.lucerna.exchange.operator.settings.OperatorSettings;
-import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -48,7 +43,7 @@ class FeedAgentTest {
     private final Network gateway = networks.createNetwork(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0));
     private final MessageWriter writer = new MessageWriter();
     private final FeedAgent agent = new FeedAgent(
-            createSpec(),
+            LeaderFixture.createSpec(),
             networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0)),
             () -> 0,
             pipeline,
@@ -119,7 +114,7 @@ class FeedAgentTest {
     /** Opens a link whose replies are never read. */
     private Link openLink() {
         var address = InetSocketAddress.createUnresolved(
-                "localhost", createSpec().getOwnConfig().feedPort());
+                "localhost", LeaderFixture.createSpec().getOwnConfig().feedPort());
         return gateway.connect(address, LinkKind.INTERNAL, agent);
     }
 
@@ -148,22 +143,5 @@ class FeedAgentTest {
             pipeline.markHashed(slot);
             pipeline.markReleased(slot);
         }
-    }
-
-    private static OperatorSpec createSpec() {
-        String key = "00".repeat(32);
-        var operator = new OperatorConfig("localhost", 1, 2, 3, 4, 5, key);
-        return new OperatorSpec(
-                new ExchangeConfig(
-                        1,
-                        "test",
-                        key,
-                        1_000,
-                        new ExchangeConfig.RegistryConfig("localhost", 6, 7, false),
-                        List.of(new ExchangeConfig.GatewayConfig("localhost", 8, 9, 10, 1))),
-                new ClusterConfig(1, 1, 0, RulesVersion.CURRENT, 100, List.of(operator, operator, operator)),
-                null,
-                0,
-                OperatorSettings.DEFAULT);
     }
 }

@@ -1,0 +1,136 @@
+package com.lucerna.exchange.operator.replica;
+
+import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.LogEntry;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the submitted epoch ends and handoff entries, and tells when each may have its effect outside the log. */
+public final class ControlEntries {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlEntries.class);
+
+    private final int generation;
+    private final ExecutionProgress progress;
+    private final SnapshotService snapshots;
+    private int loggedGeneration;
+    private int observedGeneration;
+    private long lastControlIndex;
+    private long lastHandoffIndex = Long.MAX_VALUE;
+    private long activationIndex = Long.MAX_VALUE;
+    private long witnessedIndex;
+    private @Nullable FrozenEpoch unwitnessedEpoch;
+
+    ControlEntries(int generation, ExecutionProgress progress, SnapshotService snapshots) {
+        this.generation = generation;
+        this.progress = progress;
+        this.snapshots = snapshots;
+    }
+
+    /** Starts from a certified {@code state} at log index {@code index}. */
+    void startAt(long index, ClusterState state) {
+        loggedGeneration = state.getGeneration();
+        lastHandoffIndex = index;
+        witnessedIndex = index;
+        activationIndex = loggedGeneration >= generation ? index : Long.MAX_VALUE;
+    }
+
+    /** Forgets the entries of an abandoned state. A retired cluster stays retired. */
+    void clear() {
+        lastControlIndex = 0;
+        lastHandoffIndex = Long.MAX_VALUE;
+        activationIndex = Long.MAX_VALUE;
+        witnessedIndex = 0;
+        if (unwitnessedEpoch != null) {
+            unwitnessedEpoch.engine().close();
+            unwitnessedEpoch = null;
+        }
+    }
+
+    /** Records a committed entry, which led to {@code state}. */
+    void addEntry(long index, LogEntry entry, ClusterState state) {
+        lastControlIndex = index;
+        loggedGeneration = state.getGeneration();
+        if (entry.getKind() == EntryKind.EPOCH_END) {
+            return;
+        }
+        lastHandoffIndex = index;
+        if (loggedGeneration == generation) {
+            activationIndex = Math.min(activationIndex, index);
+        }
+        LOG.info(
+                "Committed {} of announcementId={} at logIndex={} position={}",
+                entry.getKind(),
+                state.getPlan().announcementId(),
+                index,
+                entry.getPosition());
+    }
+
+    /** Saves {@code epoch} once its end is witnessed. */
+    void offerSnapshot(FrozenEpoch epoch) {
+        unwitnessedEpoch = epoch;
+        saveSnapshotIfWitnessed();
+    }
+
+    private void saveSnapshotIfWitnessed() {
+        if (unwitnessedEpoch != null && isWitnessed(unwitnessedEpoch.address().index())) {
+            saveWaitingSnapshot();
+        }
+    }
+
+    void saveWaitingSnapshot() {
+        if (unwitnessedEpoch != null) {
+            snapshots.saveSnapshot(unwitnessedEpoch);
+            unwitnessedEpoch = null;
+        }
+    }
+
+    /** Records that the committed entries up to {@code index} survive a rollback; see {@link CommitWitnesses}. */
+    void markWitnessed(long index) {
+        witnessedIndex = Math.max(witnessedIndex, Math.min(index, progress.getSubmittedIndex()));
+        saveSnapshotIfWitnessed();
+    }
+
+    public boolean isWitnessed(long index) {
+        return index <= witnessedIndex;
+    }
+
+    /** Returns the index of the last epoch end or handoff entry submitted since the state was loaded, or 0. */
+    long getLastControlIndex() {
+        return lastControlIndex;
+    }
+
+    /** Returns whether the last submitted handoff phase is verified. */
+    public boolean isPhaseVerified() {
+        return progress.getVerifiedIndex() >= lastHandoffIndex;
+    }
+
+    /** Returns whether that phase is also witnessed. */
+    public boolean isPhaseFinal() {
+        return isPhaseVerified() && isWitnessed(lastHandoffIndex);
+    }
+
+    /** Returns whether this cluster is the first one, or has verified the COMMIT that made it active. */
+    public boolean isActivated() {
+        return progress.getVerifiedIndex() >= activationIndex;
+    }
+
+    /** Returns whether a later cluster has taken over. */
+    public boolean isRetired() {
+        return Math.max(loggedGeneration, observedGeneration) > generation;
+    }
+
+    /**
+     * Records that a cluster is known to have become active, from its own report, a gateway or the registry. This log may
+     * never say so: the gateways stop witnessing it after the handoff, so a rolled-back disk can lose COMMIT unnoticed.
+     */
+    public void observeActiveGeneration(int activeGeneration) {
+        if (activeGeneration > Math.max(observedGeneration, generation)) {
+            observedGeneration = activeGeneration;
+            snapshots.saveSuccessor(activeGeneration);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package com.lucerna.exchange.operator.handoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.replica.LeaderFixture;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HandoffCoordinatorTest {
+    @AutoClose
+    private final LeaderFixture leader = new LeaderFixture();
+
+    private static final long ANNOUNCEMENT_ID = 7;
+    private final Link greenLink = LeaderFixture.createStub(
+            Link.class,
+            Map.of(
+                    "getPeer",
+                    _ -> new PeerIdentity(PeerIdentity.Role.OPERATOR, 2, 0),
+                    "setAttachment",
+                    arguments -> this.attachment = arguments[0],
+                    "getAttachment",
+                    _ -> this.attachment));
+    private Object attachment;
+
+    @BeforeEach
+    void announceHandoff() {
+        leader.candidates.onOpen(greenLink);
+        leader.advanceTimeMs(500);
+        leader.announcement = new HandoffPlan(
+                ANNOUNCEMENT_ID,
+                leader.replica.getSubmittedState().getEpoch() + 1,
+                2,
+                RulesVersion.CURRENT,
+                HandoffPlan.NONE.membershipDigest());
+        leader.runDutyCycle();
+        leader.verifyLog();
+        assertThat(leader.replica.getSubmittedState().getPhase()).isEqualTo(HandoffPhase.ANNOUNCED);
+    }
+
+    @Test
+    void commitsWhenGreenHasTheSameHashAtSeal() {
+        followUntilSeal();
+        reportProgress(leader.getHash(leader.getLastIndex()));
+
+        assertThat(leader.getLastEntry().getKind()).isEqualTo(EntryKind.COMMIT);
+        leader.verifyLog();
+        assertThat(leader.replica.getControlEntries().isRetired()).isTrue();
+        assertThat(leader.sequencer.isAccepting()).isFalse();
+    }
+
+    @Test
+    void abortsWhenGreenHasAnotherHash() {
+        followUntilSeal();
+        reportProgress(new byte[OutputChain.HASH_BYTES]);
+
+        checkAborted("another output hash");
+    }
+
+    @Test
+    void abortsWhenGreenDoesNotReportSeal() {
+        followUntilSeal();
+        leader.advanceTimeMs(OperatorSettings.MAX_HANDOFF_TIMEOUT_MS + 1);
+
+        checkAborted("did not report");
+    }
+
+    @Test
+    void abortsOnTheAdministratorsRequest() {
+        leader.coordinator.requestAbort(ANNOUNCEMENT_ID);
+        leader.runDutyCycle();
+
+        checkAborted("administrator");
+    }
+
+    private void followUntilSeal() {
+        for (long elapsedMs = 0; leader.getLastEntry().getKind() != EntryKind.SEAL; elapsedMs += 5) {
+            assertThat(elapsedMs).isLessThan(LeaderFixture.EPOCH_LENGTH_MS);
+            reportProgress(leader.getHash(leader.getLastIndex()));
+            leader.advanceTimeMs(5);
+            leader.verifyLog();
+        }
+    }
+
+    private void reportProgress(byte[] hash) {
+        ClusterState state = leader.replica.getSubmittedState();
+        var buffer = new UnsafeBuffer(new byte[256]);
+        CandidateReportEncoder report = MessageWriter.beginMessage(new CandidateReportEncoder(), buffer, 0)
+                .announcementId(ANNOUNCEMENT_ID)
+                .verifiedPosition(state.getPosition())
+                .verifiedTimeMs(state.getTimeMs())
+                .isReady(FrameWriter.toFlag(true))
+                .putHash(hash, 0, hash.length);
+        leader.candidates.onFrame(greenLink, buffer, 0, report.limit());
+        leader.runDutyCycle();
+    }
+
+    private void checkAborted(String expectedReason) {
+        leader.verifyLog();
+        assertThat(leader.coordinator.getLastAbortReason()).contains(expectedReason);
+        assertThat(leader.replica.getSubmittedState().isAborted(ANNOUNCEMENT_ID))
+                .isTrue();
+        assertThat(leader.sequencer.isAccepting()).isTrue();
+    }
+}

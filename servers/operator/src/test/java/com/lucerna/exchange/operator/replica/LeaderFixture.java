@@ -1,0 +1,302 @@
+package com.lucerna.exchange.operator.replica;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
+import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.consensus.EntryType;
+import com.lucerna.exchange.consensus.LogReader;
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.engine.Engines;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.execution.EngineAgent;
+import com.lucerna.exchange.operator.execution.FeedQueries;
+import com.lucerna.exchange.operator.execution.Pipeline;
+import com.lucerna.exchange.operator.handoff.CandidateLinks;
+import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
+import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.OperatorLink;
+import com.lucerna.exchange.operator.link.PeerLinks;
+import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.sequencer.LogClock;
+import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.sequencer.OrderPort;
+import com.lucerna.exchange.operator.sequencer.OutputReleaser;
+import com.lucerna.exchange.operator.sequencer.Sequencer;
+import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.service.RegistryFeed;
+import com.lucerna.exchange.operator.service.RestoredEpoch;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.service.SnapshotStatus;
+import com.lucerna.exchange.operator.settings.OperatorSettings;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.ClusterChunk;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
+import com.lucerna.exchange.protocol.sbe.OutputHashEncoder;
+import com.lucerna.exchange.telemetry.Metrics;
+import com.lucerna.exchange.transport.Network;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader of three operators with a real engine. A test plays Raft, the followers and the registry. */
+public final class LeaderFixture implements AutoCloseable {
+    private static final long START_TIME_MS = 1_800_000_000_000L;
+    public static final long EPOCH_LENGTH_MS = 10_000;
+
+    public long term = 1;
+    public long commitIndex;
+    public long nowNs;
+    public long logFreeBytes = 1 << 20;
+    public @Nullable HandoffPlan announcement;
+
+    public final OperatorSpec spec = createSpec();
+    public final Pipeline pipeline = new Pipeline(spec.settings().pipelineSlotCount());
+    public final List<Long> savedIndexes = new ArrayList<>();
+    public final Replica replica;
+    public final OutputVerifier verifier;
+    public final Sequencer sequencer;
+    public final CandidateLinks candidates;
+    public final HandoffCoordinator coordinator;
+
+    /** The payloads by log index. Raft's own entries are empty. */
+    private final List<byte[]> entries = new ArrayList<>(List.of(new byte[0], new byte[0]));
+
+    private final LogAppender appender;
+    private final OutputReleaser releaser;
+    private final EngineAgent engine;
+    private int readIndex;
+
+    /** Returns once the first entry of the term, at index 1, is verified and the leader accepts inputs. */
+    public LeaderFixture() {
+        RaftNode raft = createRaft();
+        RaftLog log = createStub(RaftLog.class, Map.of("openReader", _ -> createReader()));
+        SnapshotService snapshots = createStub(
+                SnapshotService.class,
+                Map.of(
+                        "getStatus",
+                        _ -> SnapshotStatus.EMPTY,
+                        "saveSnapshot",
+                        arguments -> saveSnapshot((FrozenEpoch) arguments[0])));
+        RegistryFeed registry = createStub(
+                RegistryFeed.class,
+                Map.of(
+                        "setDepositCursor",
+                        _ -> null,
+                        "getDeposits",
+                        _ -> List.of(),
+                        "getPendingAnnouncement",
+                        _ -> announcement,
+                        "getConfirmedGeneration",
+                        _ -> 1));
+        NanoClock clock = () -> nowNs;
+        var metrics = new Metrics();
+        var gateways = new GatewayReach(1, spec.getElectionTimeoutNs(), clock);
+        replica = new Replica(spec, log, pipeline, snapshots, () -> {});
+        candidates = new CandidateLinks(spec, log, replica, gateways, clock);
+        var peers = new PeerLinks(
+                spec,
+                createStub(Network.class, Map.of()),
+                clock,
+                createStub(OperatorLink.Handler.class, Map.of()),
+                candidates);
+        verifier = new OutputVerifier(spec, raft, replica, peers);
+        appender = new LogAppender(spec, raft, replica, metrics);
+        coordinator = new HandoffCoordinator(
+                spec.settings(), raft, replica, appender, candidates, registry, snapshots, clock);
+        sequencer = new Sequencer(
+                spec.settings(),
+                raft,
+                replica,
+                appender,
+                new LogClock(0, 3, this::getTimeMs, clock),
+                coordinator,
+                registry,
+                new LogSpace(() -> logFreeBytes, logFreeBytes));
+        var port = new OrderPort(spec, raft, sequencer, new CommitWitnesses(raft, log, replica), gateways, _ -> {}, 0);
+        releaser = new OutputReleaser(1, raft, replica, pipeline, port, () -> {});
+        engine = new EngineAgent(pipeline, new FeedQueries(16), clock, () -> {}, metrics);
+        replica.loadState(
+                new RestoredEpoch(
+                        new LogAddress(1, 0, 0),
+                        ClusterChunk.createGenesis(1, RulesVersion.CURRENT),
+                        Engines.createEngine(
+                                spec.createGenesis(), OperatorNode.SIGNATURE_VERIFIER, RulesVersion.CURRENT)),
+                0);
+        verifyLog();
+    }
+
+    public static OperatorSpec createSpec() {
+        String key = "00".repeat(32);
+        var operator = new OperatorConfig("localhost", 1, 2, 3, 4, 5, key);
+        return new OperatorSpec(
+                new ExchangeConfig(
+                        1,
+                        "test",
+                        key,
+                        EPOCH_LENGTH_MS,
+                        new ExchangeConfig.RegistryConfig("localhost", 6, 7, false),
+                        List.of(new ExchangeConfig.GatewayConfig("localhost", 8, 9, 10, 1))),
+                new ClusterConfig(1, 1, 0, RulesVersion.CURRENT, 100, List.of(operator, operator, operator)),
+                null,
+                0,
+                OperatorSettings.DEFAULT);
+    }
+
+    /** Returns an implementation of the named methods. Any other method fails the test. */
+    public static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, arguments) -> Objects.requireNonNull(methods.get(method.getName()), method.getName())
+                        .apply(arguments)));
+    }
+
+    private RaftNode createRaft() {
+        return createStub(
+                RaftNode.class,
+                Map.of(
+                        "getTerm",
+                        _ -> term,
+                        "getLeaderId",
+                        _ -> 0,
+                        "getRole",
+                        _ -> RaftRole.LEADER,
+                        "getCommitIndex",
+                        _ -> commitIndex,
+                        "getReplicatedIndex",
+                        _ -> commitIndex,
+                        "getTermStartIndex",
+                        _ -> 1L,
+                        "isVoter",
+                        _ -> true,
+                        "canPropose",
+                        _ -> true,
+                        "propose",
+                        arguments -> {
+                            byte[] payload = new byte[(int) arguments[2]];
+                            ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], payload);
+                            entries.add(payload);
+                            return getLastIndex();
+                        }));
+    }
+
+    private LogReader createReader() {
+        return createStub(
+                LogReader.class,
+                Map.of(
+                        "tryRead",
+                        arguments -> {
+                            readIndex = Math.toIntExact((long) arguments[0]);
+                            return true;
+                        },
+                        "getTerm",
+                        _ -> term,
+                        "getType",
+                        _ -> entries.get(readIndex).length == 0 ? EntryType.TERM_START : EntryType.APPLICATION,
+                        "getBuffer",
+                        _ -> new UnsafeBuffer(entries.get(readIndex)),
+                        "getOffset",
+                        _ -> 0,
+                        "getLength",
+                        _ -> entries.get(readIndex).length));
+    }
+
+    private boolean saveSnapshot(FrozenEpoch epoch) {
+        epoch.engine().close();
+        return savedIndexes.add(epoch.address().index());
+    }
+
+    /** Runs the parts in the order of the consensus agent. */
+    public void runDutyCycle() {
+        appender.updateProjection(nowNs);
+        coordinator.advanceHandoff(nowNs);
+        sequencer.appendEntries();
+        replica.submitEntries(commitIndex, verifier.getExecutableIndex());
+        while (engine.doWork() + replica.getHasher().hashOutputs() > 0) {
+            Thread.onSpinWait();
+        }
+        verifier.verifyOutputs(nowNs);
+        releaser.releaseOutputs();
+        appender.updateProjection(nowNs);
+        sequencer.updateAcceptance();
+    }
+
+    /** Advances both clocks and runs a duty cycle, in which an idle leader appends a batch after 500 ms. */
+    public void advanceTimeMs(long durationMs) {
+        nowNs += TimeUnit.MILLISECONDS.toNanos(durationMs);
+        runDutyCycle();
+    }
+
+    /** Commits the whole log, and has a follower agree with its outputs. */
+    public void verifyLog() {
+        commitIndex = getLastIndex();
+        runDutyCycle();
+        claimHash(1, commitIndex, getHash(commitIndex));
+    }
+
+    /** Delivers a follower's output hash, and runs a duty cycle. */
+    public void claimHash(int peerId, long index, byte[] hash) {
+        var buffer = new UnsafeBuffer(new byte[OutputHashEncoder.BLOCK_LENGTH]);
+        new OutputHashEncoder()
+                .wrap(buffer, 0)
+                .term(term)
+                .logIndex(index)
+                .isVerified(FrameWriter.toFlag(false))
+                .putHash(hash, 0, hash.length);
+        verifier.onOutputHash(
+                peerId,
+                new OutputHashDecoder()
+                        .wrap(buffer, 0, OutputHashEncoder.BLOCK_LENGTH, OutputHashEncoder.SCHEMA_VERSION));
+        runDutyCycle();
+    }
+
+    /** Has the leader execute up to the uncommitted {@code index}, with no follower's hash on record. */
+    public void executeUpTo(long index) {
+        replica.submitEntries(commitIndex, index);
+        runDutyCycle();
+    }
+
+    public void abandonState() {
+        replica.unloadState();
+    }
+
+    public byte[] getHash(long index) {
+        byte[] hash = new byte[OutputChain.HASH_BYTES];
+        replica.getHasher().getHistory().copyHash(index, hash);
+        return hash;
+    }
+
+    public long getTimeMs() {
+        return START_TIME_MS + TimeUnit.NANOSECONDS.toMillis(nowNs);
+    }
+
+    public long getLastIndex() {
+        return entries.size() - 1L;
+    }
+
+    public LogEntry getLastEntry() {
+        return new LogEntry().wrap(new UnsafeBuffer(entries.getLast()), 0, entries.getLast().length);
+    }
+
+    @Override
+    public void close() {
+        engine.onClose();
+        replica.closeFrozenViews();
+    }
+}
