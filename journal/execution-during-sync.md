@@ -36,3 +36,27 @@ The ring limited unhashed *input* to 2 MiB, and orders that each sweep 512 other
 submits at full speed, so all operators ran out of heap at the same entries. The engine now waits while 160 MiB of output
 is unpublished. One entry's output was also hashed in one piece, on the thread that sends heartbeats; it is now hashed
 256 KiB a duty cycle.
+
+## Measured alone
+Three alternating pairs, 29f0945 against 4fc93db, 16 s of the reference mix on 4 million orders, 32 Zen 3 CPUs. The first
+pair had 0.7 CPUs of steal.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Mean sync, µs | 405, 223, 205 | 383, 234, 215 |
+| Mean from append to verified, µs | 1,010, 478, 443 | 872, 437, 397 |
+| p50, ms | 1.09, 0.69, 0.62 | 0.97, 0.63, 0.60 |
+| p99, ms | 3.94, 1.87, 1.62 | 3.90, 1.92, 1.45 |
+
+About 45 µs of the mean, with slightly slower syncs. I had expected the prototype's 0.4 ms at p99, and these runs do not
+show it. 2,000 simulator seeds passed on this commit.
+
+## A wrong guess: the standby
+I first let a standby cluster execute early too. Its import window follows execution, so slow disks no longer held the
+import back. It executes at the commit.
+
+## The window of batches
+The leader kept 6 batches in flight while a risk scan was pending or a price report unexecuted, 4 after a large output, and
+otherwise 64. With scan slices an eighth of the size that limit was most of a scan's cost. One rule on the last execution
+time replaced the three, and with them `SliceCounter` and a hint from the input validator. It was not timed apart from the
+smaller slices.

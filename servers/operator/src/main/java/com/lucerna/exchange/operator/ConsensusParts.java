@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftCore;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.PrefetchHints;
@@ -34,6 +35,7 @@ import java.io.Writer;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,9 @@ final class ConsensusParts {
 
     ConsensusParts(
             OperatorSpec spec,
-            OperatorEnvironment environment,
+            AgentRuntime runtime,
+            OperatorLog operatorLog,
+            UnaryOperator<Engine> engineDecorator,
             OffloadedNetwork orderNetwork,
             Pipeline pipeline,
             SnapshotService snapshots,
@@ -82,13 +86,13 @@ final class ConsensusParts {
         this.pipeline = pipeline;
         this.snapshots = snapshots;
         OperatorSettings settings = spec.settings();
-        network = environment.networkFactory().apply(AgentRole.CONSENSUS);
-        clock = environment.nanoClock();
-        log = environment.log();
+        network = runtime.networkFactory().apply(AgentRole.CONSENSUS);
+        clock = runtime.nanoClock();
+        log = operatorLog.entries();
         hints = pipeline.getHints().new Writer(log);
-        logSpace = new LogSpace(environment.logFreeBytes(), environment.logBudgetBytes());
-        logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), environment.epochClock(), clock);
-        replica = new Replica(spec, log, pipeline, snapshots, environment.getWaker(AgentRole.ENGINE));
+        logSpace = operatorLog.space();
+        logClock = new LogClock(spec.operatorId(), spec.getOperatorCount(), runtime.epochClock(), clock);
+        replica = new Replica(spec, log, pipeline, snapshots, runtime.getWaker(AgentRole.ENGINE));
         gateways = new GatewayReach(spec.listShardIds().size(), spec.getElectionTimeoutNs(), clock);
         candidates = new CandidateLinks(spec, log, replica, gateways, clock);
         peerProtocol = new PeerProtocol(spec, this);
@@ -99,7 +103,7 @@ final class ConsensusParts {
                 spec.getOperatorCount(),
                 Set.copyOf(spec.listShardIds()),
                 Duration.ofMillis(spec.cluster().electionTimeoutMs()));
-        raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, environment.epochClock(), environment.random());
+        raft = new RaftCore(raftConfig, log, peers, raftEvents, clock, runtime.epochClock(), runtime.random());
         verifier = new OutputVerifier(spec, raft, replica, peers);
         restorer = new StateRestorer(
                 spec,
@@ -111,8 +115,8 @@ final class ConsensusParts {
                         spec.createGenesis(),
                         OperatorNode.SIGNATURE_VERIFIER,
                         spec.cluster().rulesVersion()),
-                environment.engineDecorator());
-        appender = new LogAppender(spec, raft, replica, environment.metrics());
+                engineDecorator);
+        appender = new LogAppender(spec, raft, replica, runtime.metrics());
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
         importer = spec.sourceCluster() == null
                 ? null
@@ -125,7 +129,7 @@ final class ConsensusParts {
         orderPort =
                 new OrderPort(spec, raft, sequencer, witnesses, gateways, coordinator::requestAbort, clock.nanoTime());
         releaser = new OutputReleaser(
-                spec.getGeneration(), raft, replica, pipeline, orderPort, environment.getWaker(AgentRole.FEED));
+                spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));
         electability = new Electability(spec, raft, replica, orderPort, clock.nanoTime());
         pruner = new LogPruner(spec, this, isLogSpaceLow);
         status = new StatusPublisher(spec, this);

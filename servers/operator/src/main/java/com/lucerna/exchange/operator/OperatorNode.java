@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator;
 
 import com.lucerna.exchange.checkpoint.VerifyingKey;
+import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.EngineAgent;
@@ -12,7 +13,6 @@ import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.SnapshotAgent;
 import com.lucerna.exchange.operator.snapshot.SnapshotCallbacks;
 import com.lucerna.exchange.operator.snapshot.certification.MemberKey;
-import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPoller;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
 
 /**
@@ -39,36 +40,42 @@ public final class OperatorNode {
     private final OperatorReporter reporter;
     private final SnapshotAgent snapshots;
 
-    /** Creates the agents, and listens on the peer, order, feed and snapshot ports. */
-    public OperatorNode(OperatorSpec spec, OperatorEnvironment environment) {
+    /**
+     * Creates the agents, and listens on the peer, order, feed and snapshot ports.
+     *
+     * @param engineDecorator applied to each engine that is created or restored; the identity except in tests
+     */
+    public OperatorNode(
+            OperatorSpec spec,
+            AgentRuntime runtime,
+            OperatorLog log,
+            CheckpointResources checkpoints,
+            UnaryOperator<Engine> engineDecorator) {
         var pipeline = new Pipeline(spec.settings().pipelineSlotCount());
         var feedQueries = new FeedQueries(spec.settings().pipelineSlotCount() / 4);
         var isLogSpaceLow = new AtomicBoolean();
-        snapshots = createSnapshotAgent(spec, environment, isLogSpaceLow);
+        snapshots = createSnapshotAgent(spec, runtime, checkpoints, isLogSpaceLow);
         var registry = new RegistryPoller(
-                environment.registry(), environment.nanoClock(), environment.getWaker(AgentRole.CONSENSUS));
+                checkpoints.registryAccess().registry(), runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS));
         var engine = new EngineAgent(
-                pipeline,
-                feedQueries,
-                environment.nanoClock(),
-                environment.getWaker(AgentRole.CONSENSUS),
-                environment.metrics());
+                pipeline, feedQueries, runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS), runtime.metrics());
         var orderNetwork = new OffloadedNetwork(
-                environment.networkFactory().apply(AgentRole.ORDER_PORT),
-                environment.getWaker(AgentRole.ORDER_PORT),
-                environment.getWaker(AgentRole.CONSENSUS));
-        consensus = new ConsensusParts(spec, environment, orderNetwork, pipeline, snapshots, registry, isLogSpaceLow);
+                runtime.networkFactory().apply(AgentRole.ORDER_PORT),
+                runtime.getWaker(AgentRole.ORDER_PORT),
+                runtime.getWaker(AgentRole.CONSENSUS));
+        consensus = new ConsensusParts(
+                spec, runtime, log, engineDecorator, orderNetwork, pipeline, snapshots, registry, isLogSpaceLow);
         var feed = new FeedAgent(
                 spec,
-                environment.networkFactory().apply(AgentRole.FEED),
-                environment.nanoClock(),
+                runtime.networkFactory().apply(AgentRole.FEED),
+                runtime.nanoClock(),
                 pipeline,
                 feedQueries,
                 consensus.status::getFeedStatus,
-                environment.getWaker(AgentRole.ENGINE),
-                environment.metrics());
-        reporter = new OperatorReporter(spec, environment, consensus, engine, feed);
-        var consensusAgent = new ConsensusAgent(consensus, environment.metrics());
+                runtime.getWaker(AgentRole.ENGINE),
+                runtime.metrics());
+        reporter = new OperatorReporter(spec, runtime, consensus, engine, feed);
+        var consensusAgent = new ConsensusAgent(consensus, runtime.metrics());
         consensusAgent.startListening(reporter::updateReport);
         feed.startListening();
         agents.put(AgentRole.CONSENSUS, consensusAgent);
@@ -81,24 +88,24 @@ public final class OperatorNode {
     }
 
     private static SnapshotAgent createSnapshotAgent(
-            OperatorSpec spec, OperatorEnvironment environment, AtomicBoolean isLogSpaceLow) {
+            OperatorSpec spec, AgentRuntime runtime, CheckpointResources checkpoints, AtomicBoolean isLogSpaceLow) {
         var lineage = new ClusterLineage(
                 spec.exchange().exchangeId(),
                 DeploymentIdentities.describeCluster(spec.cluster()),
                 spec.sourceCluster() == null ? null : DeploymentIdentities.describeCluster(spec.sourceCluster()));
-        SnapshotSettings settings = environment.snapshotSettings();
+        SnapshotSettings settings = checkpoints.settings();
         return new SnapshotAgent(
-                new SnapshotStore(environment.snapshotVolume(), lineage, settings.ioBlockKib()),
-                new MemberKey(spec.operatorId(), environment.signingKey()),
-                environment.networkFactory().apply(AgentRole.SNAPSHOT),
-                new RegistryAccess(environment.registry(), environment.registryExecutor()),
+                new SnapshotStore(checkpoints.volume(), lineage, settings.ioBlockKib()),
+                new MemberKey(spec.operatorId(), checkpoints.signingKey()),
+                runtime.networkFactory().apply(AgentRole.SNAPSHOT),
+                checkpoints.registryAccess(),
                 new SnapshotCallbacks(
                         rulesVersion -> Engines.startRestore(SIGNATURE_VERIFIER, rulesVersion),
                         isLogSpaceLow::get,
-                        environment.getWaker(AgentRole.SNAPSHOT)),
+                        runtime.getWaker(AgentRole.SNAPSHOT)),
                 settings,
-                environment.nanoClock(),
-                environment.metrics());
+                runtime.nanoClock(),
+                runtime.metrics());
     }
 
     /** Takes ownership of {@code preload}. Call it before the agents run. */

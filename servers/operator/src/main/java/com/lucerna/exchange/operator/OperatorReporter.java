@@ -36,14 +36,10 @@ final class OperatorReporter {
     private long requestsPerSecond;
 
     OperatorReporter(
-            OperatorSpec spec,
-            OperatorEnvironment environment,
-            ConsensusParts consensus,
-            EngineAgent engine,
-            FeedAgent feed) {
+            OperatorSpec spec, AgentRuntime runtime, ConsensusParts consensus, EngineAgent engine, FeedAgent feed) {
         this.spec = spec;
-        this.log = environment.log();
-        this.clock = environment.nanoClock();
+        this.log = consensus.log;
+        this.clock = runtime.nanoClock();
         this.consensus = consensus;
         this.raft = consensus.raft;
         this.replica = consensus.replica;
@@ -51,7 +47,7 @@ final class OperatorReporter {
         this.feed = feed;
         rateStartNs = clock.nanoTime();
         report = createReport();
-        registerGauges(environment.metrics());
+        registerGauges(runtime.metrics());
     }
 
     OperatorReport getReport() {

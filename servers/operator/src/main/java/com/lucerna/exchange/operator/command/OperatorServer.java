@@ -8,15 +8,19 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.AgentRole;
-import com.lucerna.exchange.operator.OperatorEnvironment;
+import com.lucerna.exchange.operator.AgentRuntime;
+import com.lucerna.exchange.operator.CheckpointResources;
+import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
+import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.service.Futures;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -97,25 +101,25 @@ final class OperatorServer {
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
         node = new OperatorNode(
                 spec,
-                new OperatorEnvironment(
+                new AgentRuntime(
                         role -> getLoop(role).createNetwork(credentials),
                         role -> getLoop(role)::wake,
-                        log,
-                        log::getFreeBytes,
-                        logSettings.maxBytes(),
-                        volumes.snapshotVolume(),
-                        deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
-                        DeploymentIdentities.loadSigningKey(deployment, name),
-                        HttpRegistry.createClient(deployment, name),
-                        Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                                .name("registry-calls")
-                                .daemon()
-                                .factory()),
                         SystemNanoClock.INSTANCE,
                         SystemEpochClock.INSTANCE,
                         new SplittableRandom(new SecureRandom().nextLong()),
-                        engineDecorator,
-                        metrics));
+                        metrics),
+                new OperatorLog(log, new LogSpace(log::getFreeBytes, logSettings.maxBytes())),
+                new CheckpointResources(
+                        volumes.snapshotVolume(),
+                        deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
+                        DeploymentIdentities.loadSigningKey(deployment, name),
+                        new RegistryAccess(
+                                HttpRegistry.createClient(deployment, name),
+                                Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                                        .name("registry-calls")
+                                        .daemon()
+                                        .factory()))),
+                engineDecorator);
         if (!deployment.listArchiveIds().isEmpty()) {
             node.expectArchive();
         }

@@ -5,11 +5,15 @@ import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.LogReader;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.fakes.MemoryVolume;
-import com.lucerna.exchange.operator.OperatorEnvironment;
+import com.lucerna.exchange.operator.AgentRuntime;
+import com.lucerna.exchange.operator.CheckpointResources;
+import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
@@ -83,22 +87,24 @@ public final class OperatorServer extends Server {
         var identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, spec.getGeneration(), spec.operatorId());
         node = new OperatorNode(
                 spec,
-                new OperatorEnvironment(
+                new AgentRuntime(
                         _ -> process.createNetwork(identity),
                         _ -> wake,
-                        new FaultyLog(newLog, environment.plantedBug(), index -> durableIndex = index),
-                        newLog::getFreeBytes,
-                        environment.shape().logBudgetBytes(),
-                        disks.getLast(),
-                        SnapshotSettings.DEFAULTS,
-                        environment.identity().getSigningKey(spec.getGeneration(), spec.operatorId()),
-                        environment.registry().createServerAccess(),
-                        process.createExecutor(this::drawRegistryCallNs),
                         process.getNanoClock(),
                         host.getEpochClock(),
                         scheduler.getRandom().split(),
-                        this::wrapEngine,
-                        metrics));
+                        metrics),
+                new OperatorLog(
+                        new FaultyLog(newLog, environment.plantedBug(), index -> durableIndex = index),
+                        new LogSpace(newLog::getFreeBytes, environment.shape().logBudgetBytes())),
+                new CheckpointResources(
+                        disks.getLast(),
+                        SnapshotSettings.DEFAULTS,
+                        environment.identity().getSigningKey(spec.getGeneration(), spec.operatorId()),
+                        new RegistryAccess(
+                                environment.registry().createServerAccess(),
+                                process.createExecutor(this::drawRegistryCallNs))),
+                this::wrapEngine);
         node.getAgents().forEach((role, agent) -> {
             switch (role) {
                 case SNAPSHOT -> process.addBlockingAgent(agent, () -> drawSyncNs(extraSnapshotSyncNs));
