@@ -154,7 +154,7 @@ final class ArchivedHistory implements AutoCloseable {
                         .map(position -> new StartState(0, position, () -> Optional.of(createState(position))))
                         .toList(),
                 store,
-                () -> expiryTimeMs,
+                () -> expiryTimeMs, Runnable::run,
                 Runnable::run,
                 () -> timeNs);
     }

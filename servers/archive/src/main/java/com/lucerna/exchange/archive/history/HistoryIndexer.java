@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Executes the archived log and passes the outputs to a {@link HistoryWriter} on another thread. After a start it replays
+ * Executes the archived log and passes the outputs to a {@link HistoryWriter} on two more threads. After a start it replays
  * from a snapshot to the index's position without writing. A failure stops only the history, never the copy of the log.
  */
 public final class HistoryIndexer implements Agent {
@@ -47,12 +47,12 @@ public final class HistoryIndexer implements Agent {
     private final Supplier<List<StartState>> stateLister;
     private final IndexStore store;
     private final LongSupplier expiryTimeSupplier;
-    private final Executor writeExecutor;
+    private final Executor rowExecutor; private final Executor writeExecutor;
     private final NanoClock clock;
     private final AtomicLong awaitedPosition = new AtomicLong();
     private Runnable progressListener = () -> {};
     private OutputBatch batch = new OutputBatch();
-    private OutputBatch submittedBatch = new OutputBatch();
+    private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(0);
     private CompletableFuture<?> write = CompletableFuture.completedFuture(0);
     private @Nullable Run run;
 
@@ -89,13 +89,13 @@ public final class HistoryIndexer implements Agent {
             Supplier<List<StartState>> stateLister,
             IndexStore store,
             LongSupplier expiryTimeSupplier,
-            Executor writeExecutor,
+            Executor rowExecutor, Executor writeExecutor,
             NanoClock clock) {
         this.log = log;
         this.stateLister = stateLister;
         this.store = store;
         this.expiryTimeSupplier = expiryTimeSupplier;
-        this.writeExecutor = writeExecutor;
+        this.rowExecutor = rowExecutor; this.writeExecutor = writeExecutor;
         this.clock = clock;
         retryTimeNs = clock.nanoTime();
         lastSubmitNs = retryTimeNs;
@@ -246,28 +246,19 @@ public final class HistoryIndexer implements Agent {
         if (writer == null) {
             return;
         }
-        write.join();
-        OutputBatch full = batch;
-        batch = submittedBatch;
-        batch.clear();
-        submittedBatch = full;
+        previousWrite.join(); OutputBatch full = batch; batch = new OutputBatch();
         full.marketUnits = current.accounts.readMarketUnits();
         var state = new IndexedState(
                 current.replay.getState().getPosition(),
                 current.replay.getState().getTimeMs());
         submittedPosition = state.position();
         lastSubmitNs = clock.nanoTime();
-        write = CompletableFuture.runAsync(
-                () -> {
-                    writer.writeBatch(full);
-                    indexed = state;
-                },
-                writeExecutor);
-        var _ = write.thenRun(progressListener);
+previousWrite = write;
+write = previousWrite.thenAcceptBothAsync(CompletableFuture.supplyAsync(() -> writer.prepareBatch(full), rowExecutor), (_, rowWrite) -> { rowWrite.run(); indexed = state; }, writeExecutor);        var _ = write.thenRun(progressListener);
     }
 
     private void endRun() {
-        write = write.handle((_, _) -> 0);
+        write = write.handle((_, _) -> 0); previousWrite = write;
         write.join();
         indexed = IndexedState.NONE;
         submittedPosition = 0;

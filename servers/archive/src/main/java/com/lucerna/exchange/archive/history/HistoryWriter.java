@@ -93,9 +93,7 @@ final class HistoryWriter {
                     rows.add(new Row(new RowKey(Table.GAPS, accountId, 0, timeMs, position), startTimeMs));
                     addLedgerRow(accountId, 0, LedgerKind.OPENING_BALANCE, account.sequence(), 0, account.cash());
                 }
-            }
-        }
-        commitRows();
+            } } finishRows().run();
     }
 
     private static boolean hasMissingEvents(IndexView view, AccountReplyDecoder account) {
@@ -104,7 +102,8 @@ final class HistoryWriter {
                         .isEmpty();
     }
 
-    void writeBatch(OutputBatch batch) {
+    /** Returns the write of the batch's rows. Another thread may run these writes, in order. */
+Runnable prepareBatch(OutputBatch batch) {
         DirectBuffer outputs = batch.outputs.getBuffer();
         int offset = 0;
         for (OutputBatch.Step step : batch.steps) {
@@ -118,8 +117,7 @@ final class HistoryWriter {
         batch.marketUnits.forEach((marketId, unit) ->
                 rows.add(new Row(new RowKey(Table.MARKET_UNITS, RowKey.PUBLIC, marketId, 0, 0), unit)));
         eventRuns.flushRuns();
-        addCandleRows();
-        commitRows();
+        return finishRows();
     }
 
     private void advanceTo(long newPosition, long newTimeMs, long newHashPrefix) {
@@ -129,13 +127,12 @@ final class HistoryWriter {
         hashPrefix = newHashPrefix;
     }
 
-    private void commitRows() {
+    private Runnable finishRows() {
         expiryTimeMs = Math.max(expiryTimeMs, expiryTimeSupplier.getAsLong());
         rows.add(
                 new IndexProgress(position, timeMs, hashPrefix, nextOrdinal, lastOrderId, lastOrderTimeMs, expiryTimeMs)
                         .encodeRow());
-        store.writeRows(rows);
-        rows.clear();
+        List<Row> sorted = new ArrayList<>(IndexStore.sortRows(rows)); rows.clear(); Map<RowKey, Candle> candles = takeCandles(); return () -> { addCandleRows(candles, sorted); store.writeRows(sorted); };
     }
 
     private void addRecord(DirectBuffer outputs, int offset) {
@@ -252,17 +249,19 @@ final class HistoryWriter {
         }
     }
 
-    private void addCandleRows() {
+    private Map<RowKey, Candle> takeCandles() {
         Map<RowKey, Candle> candles = new HashMap<>();
         minuteCandles.forEach((key, candle) -> RowMessages.CANDLE_MINUTES.forEach(minutes ->
                 candles.merge(createCandleKey(minutes, key.partition(), key.major()), candle, Candle::mergeCandle)));
-        minuteCandles.clear();
+        minuteCandles.clear(); return candles; }
+
+private void addCandleRows(Map<RowKey, Candle> candles, List<Row> target) {
         try (IndexView view = store.openView()) {
             candles.forEach((key, added) -> {
                 Candle total = view.findRow(key)
                         .map(row -> Candle.decodeRow(row.bytes(), 0).mergeCandle(added))
                         .orElse(added);
-                rows.add(new Row(key, 0, RowMessages.encodeCandle(total, key.major())));
+                target.add(new Row(key, 0, RowMessages.encodeCandle(total, key.major())));
             });
         }
     }

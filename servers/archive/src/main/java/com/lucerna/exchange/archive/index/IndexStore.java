@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.index;
 
+import java.util.Arrays;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -74,10 +75,8 @@ public final class IndexStore implements AutoCloseable {
         }
     }
 
-    /** Sorts {@code rows}, which speeds up their insertion, and writes them atomically. Of equal keys the last wins. */
-    public synchronized void writeRows(List<Row> rows) {
-        rows.sort((left, right) -> left.key().compareTo(right.key()));
-        try (var batch = new WriteBatch()) {
+/** Writes {@code rows} atomically, fastest after {@link #sortRows}. Of equal keys the last wins. */
+public synchronized void writeRows(List<Row> rows) {        try (var batch = new WriteBatch()) {
             for (int index = 0; index < rows.size(); index++) {
                 Row row = rows.get(index);
                 if (index + 1 == rows.size()
@@ -96,7 +95,20 @@ public final class IndexStore implements AutoCloseable {
         }
     }
 
-    public void deleteAllRows() {
+    /** A stable sort. Comparing rows misses the cache, so a sort of integers first groups them by their keys' prefixes. */
+public static List<Row> sortRows(List<Row> rows) {
+int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.size());
+long indexMask = (1L << indexBits) - 1;
+long[] order = new long[rows.size()];
+Arrays.setAll(order, index -> (rows.get(index).key().getSortPrefix() & ~indexMask) | index);
+Arrays.sort(order);
+Row[] sorted = new Row[order.length];
+Arrays.setAll(sorted, index -> rows.get((int) (order[index] & indexMask)));
+Arrays.sort(sorted, (left, right) -> left.key().compareTo(right.key()));
+return Arrays.asList(sorted);
+}
+
+public void deleteAllRows() {
         try (var batch = new WriteBatch()) {
             batch.deleteRange(new byte[] {0}, new byte[] {-1});
             database.write(writeOptions, batch);

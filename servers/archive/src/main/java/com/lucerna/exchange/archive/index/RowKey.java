@@ -33,7 +33,10 @@ public record RowKey(Table table, int owner, int partition, long major, long min
                 .putLong(minor);
     }
 
-    public RowKey withPartition(int newPartition) {
+    /** Returns a number whose high bits approximate the order of table, owner and partition. */
+long getSortPrefix() { return (long) table.ordinal() << 58 | Math.min(owner, 0xFFFFFFL) << 34 | Math.min(partition, 0xFFFL) << 22; }
+
+public RowKey withPartition(int newPartition) {
         return new RowKey(table, owner, newPartition, major, minor);
     }
 

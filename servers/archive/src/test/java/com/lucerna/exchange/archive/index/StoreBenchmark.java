@@ -38,7 +38,7 @@ final class StoreBenchmark {
         long fillCount = Long.parseLong(arguments[2]);
         if (arguments[0].equals("rocksdb")) {
             try (var store = new IndexStore(Path.of(arguments[1]), 0)) {
-                loadFills(fillCount, store::writeRows);
+                loadFills(fillCount, rows -> store.writeRows(IndexStore.sortRows(rows)));
                 PageReader reader = (accountId, marketId, fromTimeMs) -> {
                     var writer = new MessageWriter();
                     writer.begin(new HistoryQueryEncoder())
