@@ -154,7 +154,8 @@ final class ArchivedHistory implements AutoCloseable {
                         .map(position -> new StartState(0, position, () -> Optional.of(createState(position))))
                         .toList(),
                 store,
-                () -> expiryTimeMs, Runnable::run,
+                () -> expiryTimeMs,
+                Runnable::run,
                 Runnable::run,
                 () -> timeNs);
     }

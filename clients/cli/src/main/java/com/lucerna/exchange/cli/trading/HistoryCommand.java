@@ -1,5 +1,6 @@
 package com.lucerna.exchange.cli.trading;
 
+import org.jspecify.annotations.Nullable;
 import static com.lucerna.exchange.client.Decimals.toCashAmount;
 
 import com.lucerna.exchange.client.MarketParameters;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
 public final class HistoryCommand implements Subcommand {
     abstract static class MarketExport extends CsvExportCommand {
         @Parameters(paramLabel = "MARKET", arity = "0..1", description = "Default: all markets.")
-        String symbol = "";
+        @Nullable String symbol;
     }
 
     @Command(name = "orders", description = "The orders that an account placed, in their last state.")

@@ -88,7 +88,8 @@ final class ArchiveServer {
                 () -> StartState.listStates(deployment, log, catalog),
                 store,
                 expiryTimeSupplier,
-                createExecutor("history-rows", 1), createExecutor("history-writer", 1),
+                createExecutor("history-rows", 1),
+                createExecutor("history-writer", 1),
                 clock);
         historyServer = new HistoryServer(
                 store,

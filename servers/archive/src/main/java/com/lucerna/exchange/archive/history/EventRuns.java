@@ -1,6 +1,5 @@
 package com.lucerna.exchange.archive.history;
 
-import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
@@ -12,7 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Collects each account's events of one batch into few rows of {@link Table#EVENTS}. */
 final class EventRuns {
-    private static final int FULL_RUN_BYTES = IndexStore.MAX_ROW_BYTES / 2;
+    private static final int FULL_RUN_BYTES = 8 << 10;
 
     private static final class Run {
         final MessageListWriter events = new MessageListWriter();

@@ -3,6 +3,7 @@ package com.lucerna.exchange.archive.history;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowBatch;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.protocol.Messages;
@@ -91,12 +92,12 @@ public final class GatewayFillImport {
                         new RowKey(Table.ORDER_FILLS, fill.accountId(), 0, fill.orderId(), fill.sequence()), 0, event));
             }
             if (rows.size() >= ROWS_PER_BATCH) {
-                store.writeRows(rows);
+                store.writeRows(new RowBatch(rows));
                 rows.clear();
             }
         });
         rows.add(new Row(KEY, completePosition >= startPosition ? times.getMin() : Long.MAX_VALUE));
-        store.writeRows(rows);
+        store.writeRows(new RowBatch(rows));
     }
 
     private static long readOpeningSequence(IndexView view, int accountId, long startTimeMs) {

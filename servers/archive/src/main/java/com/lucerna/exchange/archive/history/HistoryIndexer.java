@@ -47,7 +47,8 @@ public final class HistoryIndexer implements Agent {
     private final Supplier<List<StartState>> stateLister;
     private final IndexStore store;
     private final LongSupplier expiryTimeSupplier;
-    private final Executor rowExecutor; private final Executor writeExecutor;
+    private final Executor rowExecutor;
+    private final Executor writeExecutor;
     private final NanoClock clock;
     private final AtomicLong awaitedPosition = new AtomicLong();
     private Runnable progressListener = () -> {};
@@ -89,13 +90,15 @@ public final class HistoryIndexer implements Agent {
             Supplier<List<StartState>> stateLister,
             IndexStore store,
             LongSupplier expiryTimeSupplier,
-            Executor rowExecutor, Executor writeExecutor,
+            Executor rowExecutor,
+            Executor writeExecutor,
             NanoClock clock) {
         this.log = log;
         this.stateLister = stateLister;
         this.store = store;
         this.expiryTimeSupplier = expiryTimeSupplier;
-        this.rowExecutor = rowExecutor; this.writeExecutor = writeExecutor;
+        this.rowExecutor = rowExecutor;
+        this.writeExecutor = writeExecutor;
         this.clock = clock;
         retryTimeNs = clock.nanoTime();
         lastSubmitNs = retryTimeNs;
@@ -246,19 +249,29 @@ public final class HistoryIndexer implements Agent {
         if (writer == null) {
             return;
         }
-        previousWrite.join(); OutputBatch full = batch; batch = new OutputBatch();
+        previousWrite.join();
+        OutputBatch full = batch;
+        batch = new OutputBatch();
         full.marketUnits = current.accounts.readMarketUnits();
         var state = new IndexedState(
                 current.replay.getState().getPosition(),
                 current.replay.getState().getTimeMs());
         submittedPosition = state.position();
         lastSubmitNs = clock.nanoTime();
-previousWrite = write;
-write = previousWrite.thenAcceptBothAsync(CompletableFuture.supplyAsync(() -> writer.prepareBatch(full), rowExecutor), (_, rowWrite) -> { rowWrite.run(); indexed = state; }, writeExecutor);        var _ = write.thenRun(progressListener);
+        previousWrite = write;
+        write = previousWrite.thenAcceptBothAsync(
+                CompletableFuture.supplyAsync(() -> writer.prepareBatch(full), rowExecutor),
+                (_, rowWrite) -> {
+                    rowWrite.run();
+                    indexed = state;
+                },
+                writeExecutor);
+        var _ = write.thenRun(progressListener);
     }
 
     private void endRun() {
-        write = write.handle((_, _) -> 0); previousWrite = write;
+        write = write.handle((_, _) -> 0);
+        previousWrite = write;
         write.join();
         indexed = IndexedState.NONE;
         submittedPosition = 0;

@@ -3,6 +3,7 @@ package com.lucerna.exchange.archive.history;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
 import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowBatch;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.operator.state.ClusterState;
@@ -93,7 +94,9 @@ final class HistoryWriter {
                     rows.add(new Row(new RowKey(Table.GAPS, accountId, 0, timeMs, position), startTimeMs));
                     addLedgerRow(accountId, 0, LedgerKind.OPENING_BALANCE, account.sequence(), 0, account.cash());
                 }
-            } } finishRows().run();
+            }
+        }
+        finishRows().run();
     }
 
     private static boolean hasMissingEvents(IndexView view, AccountReplyDecoder account) {
@@ -103,7 +106,7 @@ final class HistoryWriter {
     }
 
     /** Returns the write of the batch's rows. Another thread may run these writes, in order. */
-Runnable prepareBatch(OutputBatch batch) {
+    Runnable prepareBatch(OutputBatch batch) {
         DirectBuffer outputs = batch.outputs.getBuffer();
         int offset = 0;
         for (OutputBatch.Step step : batch.steps) {
@@ -132,7 +135,10 @@ Runnable prepareBatch(OutputBatch batch) {
         rows.add(
                 new IndexProgress(position, timeMs, hashPrefix, nextOrdinal, lastOrderId, lastOrderTimeMs, expiryTimeMs)
                         .encodeRow());
-        List<Row> sorted = new ArrayList<>(IndexStore.sortRows(rows)); rows.clear(); Map<RowKey, Candle> candles = takeCandles(); return () -> { addCandleRows(candles, sorted); store.writeRows(sorted); };
+        var batch = new RowBatch(rows);
+        rows.clear();
+        Map<RowKey, Candle> candles = takeCandles();
+        return () -> store.writeRows(batch, new RowBatch(mergeStoredCandles(candles)));
     }
 
     private void addRecord(DirectBuffer outputs, int offset) {
@@ -253,9 +259,12 @@ Runnable prepareBatch(OutputBatch batch) {
         Map<RowKey, Candle> candles = new HashMap<>();
         minuteCandles.forEach((key, candle) -> RowMessages.CANDLE_MINUTES.forEach(minutes ->
                 candles.merge(createCandleKey(minutes, key.partition(), key.major()), candle, Candle::mergeCandle)));
-        minuteCandles.clear(); return candles; }
+        minuteCandles.clear();
+        return candles;
+    }
 
-private void addCandleRows(Map<RowKey, Candle> candles, List<Row> target) {
+    private List<Row> mergeStoredCandles(Map<RowKey, Candle> candles) {
+        List<Row> target = new ArrayList<>();
         try (IndexView view = store.openView()) {
             candles.forEach((key, added) -> {
                 Candle total = view.findRow(key)
@@ -264,6 +273,7 @@ private void addCandleRows(Map<RowKey, Candle> candles, List<Row> target) {
                 target.add(new Row(key, 0, RowMessages.encodeCandle(total, key.major())));
             });
         }
+        return target;
     }
 
     private static RowKey createCandleKey(int minutes, int marketId, long tradeTimeMs) {

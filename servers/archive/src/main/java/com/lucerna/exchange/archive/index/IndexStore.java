@@ -1,12 +1,9 @@
 package com.lucerna.exchange.archive.index;
 
-import java.util.Arrays;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.rocksdb.BlockBasedTableConfig;
@@ -26,7 +23,6 @@ import org.rocksdb.WriteOptions;
  * again. Thread-safe.
  */
 public final class IndexStore implements AutoCloseable {
-    public static final int MAX_ROW_BYTES = 16 << 10;
 
     private static final long CACHE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 16 << 10;
@@ -40,8 +36,6 @@ public final class IndexStore implements AutoCloseable {
     private final Options options;
     private final WriteOptions writeOptions;
     private final TtlDB database;
-    private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(RowKey.ENCODED_BYTES);
-    private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(Long.BYTES + MAX_ROW_BYTES);
 
     /** Opens or creates the store. Compactions delete the rows written over {@code retentionDays} ago, unless it is 0. */
     public IndexStore(Path directory, int retentionDays) throws IOException {
@@ -75,40 +69,19 @@ public final class IndexStore implements AutoCloseable {
         }
     }
 
-/** Writes {@code rows} atomically, fastest after {@link #sortRows}. Of equal keys the last wins. */
-public synchronized void writeRows(List<Row> rows) {        try (var batch = new WriteBatch()) {
-            for (int index = 0; index < rows.size(); index++) {
-                Row row = rows.get(index);
-                if (index + 1 == rows.size()
-                        || row.key().compareTo(rows.get(index + 1).key()) != 0) {
-                    row.bytes()
-                            .getBytes(
-                                    0,
-                                    valueBuffer.clear().putLong(row.number()),
-                                    row.bytes().capacity());
-                    batch.put(row.key().putKey(keyBuffer.clear()).flip(), valueBuffer.flip());
-                }
+    /** Writes the batches atomically. */
+    public void writeRows(RowBatch... batches) {
+        try (var target = new WriteBatch()) {
+            for (RowBatch batch : batches) {
+                batch.copyTo(target);
             }
-            database.write(writeOptions, batch);
+            database.write(writeOptions, target);
         } catch (RocksDBException e) {
             throw createFailure(e);
         }
     }
 
-    /** A stable sort. Comparing rows misses the cache, so a sort of integers first groups them by their keys' prefixes. */
-public static List<Row> sortRows(List<Row> rows) {
-int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.size());
-long indexMask = (1L << indexBits) - 1;
-long[] order = new long[rows.size()];
-Arrays.setAll(order, index -> (rows.get(index).key().getSortPrefix() & ~indexMask) | index);
-Arrays.sort(order);
-Row[] sorted = new Row[order.length];
-Arrays.setAll(sorted, index -> rows.get((int) (order[index] & indexMask)));
-Arrays.sort(sorted, (left, right) -> left.key().compareTo(right.key()));
-return Arrays.asList(sorted);
-}
-
-public void deleteAllRows() {
+    public void deleteAllRows() {
         try (var batch = new WriteBatch()) {
             batch.deleteRange(new byte[] {0}, new byte[] {-1});
             database.write(writeOptions, batch);

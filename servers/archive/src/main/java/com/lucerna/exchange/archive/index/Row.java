@@ -12,6 +12,13 @@ public record Row(RowKey key, long number, DirectBuffer bytes) {
         this(key, number, NO_BYTES);
     }
 
+    byte[] encodeValue() {
+        byte[] value = new byte[Long.BYTES + bytes.capacity()];
+        ByteBuffer.wrap(value).putLong(number);
+        bytes.getBytes(0, value, Long.BYTES, bytes.capacity());
+        return value;
+    }
+
     static Row decodeRow(RowKey key, byte[] value) {
         return new Row(
                 key, ByteBuffer.wrap(value).getLong(), new UnsafeBuffer(value, Long.BYTES, value.length - Long.BYTES));

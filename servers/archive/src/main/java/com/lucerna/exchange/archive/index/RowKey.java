@@ -9,7 +9,7 @@ public record RowKey(Table table, int owner, int partition, long major, long min
     /** The owner of rows that belong to no account. */
     public static final int PUBLIC = Integer.MAX_VALUE;
 
-    static final int ENCODED_BYTES = 25;
+    private static final int ENCODED_BYTES = 25;
 
     private static final List<Table> TABLES = List.of(Table.values());
 
@@ -20,23 +20,21 @@ public record RowKey(Table table, int owner, int partition, long major, long min
     }
 
     byte[] encodeKey() {
-        byte[] bytes = new byte[ENCODED_BYTES];
-        putKey(ByteBuffer.wrap(bytes));
-        return bytes;
-    }
-
-    ByteBuffer putKey(ByteBuffer target) {
-        return target.put((byte) table.ordinal())
+        return ByteBuffer.allocate(ENCODED_BYTES)
+                .put((byte) table.ordinal())
                 .putInt(owner)
                 .putInt(partition)
                 .putLong(major)
-                .putLong(minor);
+                .putLong(minor)
+                .array();
     }
 
     /** Returns a number whose high bits approximate the order of table, owner and partition. */
-long getSortPrefix() { return (long) table.ordinal() << 58 | Math.min(owner, 0xFFFFFFL) << 34 | Math.min(partition, 0xFFFL) << 22; }
+    long getSortPrefix() {
+        return (long) table.ordinal() << 58 | Math.min(owner, 0xFFFFFFL) << 34 | Math.min(partition, 0xFFFL) << 22;
+    }
 
-public RowKey withPartition(int newPartition) {
+    public RowKey withPartition(int newPartition) {
         return new RowKey(table, owner, newPartition, major, minor);
     }
 

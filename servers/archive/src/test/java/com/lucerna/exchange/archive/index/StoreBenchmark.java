@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Loads synthetic fills and times pages of 500. The arguments are {@code rocksdb} or {@code sqlite}, a path and a count. */
+/** Loads synthetic fills and times pages of 500. The arguments are a directory and a count. */
 final class StoreBenchmark {
     private static final int BATCH_ROWS = 100_000;
     private static final long START_MS = 1_800_000_000_000L;
@@ -27,18 +27,18 @@ final class StoreBenchmark {
     private StoreBenchmark() {}
 
     private interface BatchWriter {
-        void writeRows(List<Row> rows) throws SQLException;
+        void writeRows(List<Row> rows);
     }
 
     private interface PageReader {
-        void readPage(int accountId, int marketId, long fromTimeMs) throws SQLException;
+        void readPage(int accountId, int marketId, long fromTimeMs);
     }
 
-    static void main(String[] arguments) throws SQLException, IOException {
-        long fillCount = Long.parseLong(arguments[2]);
-        if (arguments[0].equals("rocksdb")) {
-            try (var store = new IndexStore(Path.of(arguments[1]), 0)) {
-                loadFills(fillCount, rows -> store.writeRows(IndexStore.sortRows(rows)));
+    static void main(String[] arguments) throws IOException {
+        long fillCount = Long.parseLong(arguments[1]);
+        
+            try (var store = new IndexStore(Path.of(arguments[0]), 0)) {
+                loadFills(fillCount, rows -> store.writeRows(new RowBatch(rows)));
                 PageReader reader = (accountId, marketId, fromTimeMs) -> {
                     var writer = new MessageWriter();
                     writer.begin(new HistoryQueryEncoder())
@@ -56,35 +56,7 @@ final class StoreBenchmark {
                 timePages(fillCount, false, reader);
                 timePages(fillCount, true, reader);
             }
-            return;
-        }
-        try (var connection = DriverManager.getConnection("jdbc:sqlite:" + arguments[1]
-                + "?journal_mode=WAL&synchronous=NORMAL&cache_size=-262144&page_size=16384")) {
-            connection.createStatement().execute("CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID");
-            connection.setAutoCommit(false);
-            var insert = connection.prepareStatement("INSERT INTO rows VALUES (?, ?)");
-            loadFills(fillCount, rows -> {
-                rows.sort(Comparator.comparing(Row::key));
-                for (Row row : rows) {
-                    insert.setBytes(1, row.key().encodeKey());
-                    insert.setBytes(2, row.bytes().byteArray());
-                    insert.addBatch();
-                }
-                insert.executeBatch();
-                connection.commit();
-            });
-            var select = connection.prepareStatement("SELECT value FROM rows WHERE key >= ? AND key < ? LIMIT 500");
-            timePages(fillCount, false, (accountId, marketId, fromTimeMs) -> {
-                select.setBytes(1, createKey(accountId, marketId, fromTimeMs, 0).encodeKey());
-                select.setBytes(2, createKey(accountId, marketId + 1, 0, 0).encodeKey());
-                try (var result = select.executeQuery()) {
-                    while (result.next()) {
-                        result.getBytes(1);
-                    }
-                }
-            });
-        }
-    }
+}
 
     private static RowKey createKey(int accountId, int marketId, long timeMs, long ordinal) {
         return new RowKey(Table.CASH_CHANGES, accountId, marketId << 8, timeMs, ordinal);
@@ -99,7 +71,7 @@ final class StoreBenchmark {
         return (int) Math.pow(count + 1, RANDOM.nextDouble());
     }
 
-    private static void loadFills(long fillCount, BatchWriter writer) throws SQLException {
+    private static void loadFills(long fillCount, BatchWriter writer) {
         long writeNs = 0;
         for (long index = 0; index < fillCount; ) {
             List<Row> rows = new ArrayList<>();
@@ -132,7 +104,7 @@ final class StoreBenchmark {
         }
     }
 
-    private static void timePages(long fillCount, boolean hasAllMarkets, PageReader reader) throws SQLException {
+    private static void timePages(long fillCount, boolean hasAllMarkets, PageReader reader) {
         long[] durationsUs = new long[2000];
         for (int index = 0; index < durationsUs.length; index++) {
             long startNs = System.nanoTime();
