@@ -1,6 +1,5 @@
 package com.lucerna.exchange.cli.trading;
 
-import org.jspecify.annotations.Nullable;
 import static com.lucerna.exchange.client.Decimals.toCashAmount;
 
 import com.lucerna.exchange.client.MarketParameters;
@@ -9,6 +8,7 @@ import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.PublicTrade;
 import com.lucerna.exchange.config.Subcommand;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
 public final class HistoryCommand implements Subcommand {
     abstract static class MarketExport extends CsvExportCommand {
         @Parameters(paramLabel = "MARKET", arity = "0..1", description = "Default: all markets.")
-        @Nullable String symbol;
+        @Nullable
+        String symbol;
     }
 
     @Command(name = "orders", description = "The orders that an account placed, in their last state.")

@@ -9,11 +9,8 @@ import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryEncoder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -36,27 +33,24 @@ final class StoreBenchmark {
 
     static void main(String[] arguments) throws IOException {
         long fillCount = Long.parseLong(arguments[1]);
-        
-            try (var store = new IndexStore(Path.of(arguments[0]), 0)) {
-                loadFills(fillCount, rows -> store.writeRows(new RowBatch(rows)));
-                PageReader reader = (accountId, marketId, fromTimeMs) -> {
-                    var writer = new MessageWriter();
-                    writer.begin(new HistoryQueryEncoder())
-                            .kind(HistoryKind.FILLS)
-                            .marketId(marketId)
-                            .maxCount(500)
-                            .fromTimeMs(fromTimeMs)
-                            .toTimeMs(Long.MAX_VALUE);
-                    HistoryReader.executeQuery(
-                            store,
-                            Messages.wrapDecoder(new HistoryQueryDecoder(), writer.getBuffer(), 0),
-                            accountId,
-                            0);
-                };
-                timePages(fillCount, false, reader);
-                timePages(fillCount, true, reader);
-            }
-}
+
+        try (var store = new IndexStore(Path.of(arguments[0]), 0)) {
+            loadFills(fillCount, rows -> store.writeRows(new RowBatch(rows)));
+            PageReader reader = (accountId, marketId, fromTimeMs) -> {
+                var writer = new MessageWriter();
+                writer.begin(new HistoryQueryEncoder())
+                        .kind(HistoryKind.FILLS)
+                        .marketId(marketId)
+                        .maxCount(500)
+                        .fromTimeMs(fromTimeMs)
+                        .toTimeMs(Long.MAX_VALUE);
+                HistoryReader.executeQuery(
+                        store, Messages.wrapDecoder(new HistoryQueryDecoder(), writer.getBuffer(), 0), accountId, 0);
+            };
+            timePages(fillCount, false, reader);
+            timePages(fillCount, true, reader);
+        }
+    }
 
     private static RowKey createKey(int accountId, int marketId, long timeMs, long ordinal) {
         return new RowKey(Table.CASH_CHANGES, accountId, marketId << 8, timeMs, ordinal);
