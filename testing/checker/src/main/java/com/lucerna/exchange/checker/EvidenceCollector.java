@@ -20,6 +20,7 @@ public final class EvidenceCollector {
     private final Set<String> omissions = new LinkedHashSet<>();
     private OrderIdRange orderIds = OrderIdRange.EMPTY;
     private long refusedCount;
+    private boolean hasLostHistory;
 
     private record SegmentRange(int marketIndex, long firstSequence, long lastSequence) {}
 
@@ -54,6 +55,11 @@ public final class EvidenceCollector {
 
     public synchronized void addOmission(String reason) {
         omissions.add(reason);
+    }
+
+    /** Records that the results of some clients are lost, although their accounts were read. */
+    public synchronized void markHistoryLost() {
+        hasLostHistory = true;
     }
 
     synchronized void addClientHistory(List<BookLedger.Entry> ledger, OrderIdRange ids, long refusedRequestCount) {
@@ -109,8 +115,11 @@ public final class EvidenceCollector {
         if (!uncheckedReasons.isEmpty()) {
             return List.of("P2 and P11 over all clients: " + String.join("; ", uncheckedReasons));
         }
-        orderIds.checkConsecutive(refusedCount, violations);
         balances.getBalances().checkConservation(maxRoundingLoss, violations);
+        if (hasLostHistory) {
+            return List.of("P2 over all clients: the histories of some clients are lost");
+        }
+        orderIds.checkConsecutive(refusedCount, violations);
         feedLedgers.forEach(this::compareLedgers);
         return feedLedgers.isEmpty()
                 ? List.of("P2 against the feed: no subscriber of all markets received every event")

@@ -48,6 +48,7 @@ public final class HistoryChecker {
     /** The checks of one session. */
     public final class SessionChecker {
         private final int accountId;
+        private final AcceptedOrderSamples acceptedOrders = new AcceptedOrderSamples();
         private long lastSequence;
         private long lastPosition;
         private long lastPlaceSequence;
@@ -75,7 +76,7 @@ public final class HistoryChecker {
             acknowledgedPosition = Math.max(acknowledgedPosition, position);
         }
 
-        /** Records the id of an accepted new order, and checks that ids follow the session order. */
+        /** Records the id of an accepted new order after {@link #checkResult}, and checks that ids follow the session order. */
         public void checkAcceptedOrder(long sequence, long orderId) {
             if (sequence > lastPlaceSequence ? orderId <= lastOrderId : orderId >= lastOrderId) {
                 report(
@@ -85,6 +86,7 @@ public final class HistoryChecker {
             }
             lastPlaceSequence = sequence;
             lastOrderId = orderId;
+            acceptedOrders.addOrder(orderId, sequence, lastPosition);
             orderCount++;
             orderIdSum += orderId;
             minimumOrderId = Math.min(minimumOrderId, orderId);
@@ -120,6 +122,13 @@ public final class HistoryChecker {
                         "orderId=" + orderId + " was acknowledged as " + OrderTerms.describe(acknowledgedTerms)
                                 + " and then read as " + OrderTerms.describe(readTerms));
             }
+        }
+
+        public OpenOrderAudit createOrderAudit() {
+            return new OpenOrderAudit((orderId, description) -> report(
+                    Promise.P2,
+                    "orderId=" + orderId + " " + description + "; " + acceptedOrders.describeOrder(orderId)
+                            + "; the last result had sequence=" + lastSequence + " position=" + lastPosition));
         }
 
         private void report(Promise promise, String description) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.checker;
 
+import java.util.function.BiConsumer;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -7,13 +8,12 @@ import org.agrona.collections.Long2LongHashMap;
  * An order that the read lacks may have traded, which the {@link BookLedger} comparison decides.
  */
 public final class OpenOrderAudit {
-    private final int accountId;
-    private final ViolationLog violations;
+    private final BiConsumer<Long, String> violationConsumer;
     private final Long2LongHashMap unmatchedTerms = new Long2LongHashMap(OrderTerms.CLOSED);
 
-    public OpenOrderAudit(int accountId, ViolationLog violations) {
-        this.accountId = accountId;
-        this.violations = violations;
+    /** {@code violationConsumer} receives an order id and a description. */
+    OpenOrderAudit(BiConsumer<Long, String> violationConsumer) {
+        this.violationConsumer = violationConsumer;
     }
 
     public void recordReadOrder(long orderId, long terms) {
@@ -24,19 +24,18 @@ public final class OpenOrderAudit {
     public boolean matchAcknowledgedOrder(long orderId, long terms) {
         long readTerms = unmatchedTerms.remove(orderId);
         if (readTerms != OrderTerms.CLOSED && readTerms != terms) {
-            violations.report(
-                    Promise.P2,
-                    "accountId=" + accountId + ": orderId=" + orderId + " was acknowledged as "
-                            + OrderTerms.describe(terms) + " but is " + OrderTerms.describe(readTerms));
+            violationConsumer.accept(
+                    orderId,
+                    "was acknowledged as " + OrderTerms.describe(terms) + " but is " + OrderTerms.describe(readTerms));
         }
         return readTerms != OrderTerms.CLOSED;
     }
 
     /** Reports each order that was read and not matched. */
     public void finishAudit() {
-        unmatchedTerms.forEachLong((orderId, terms) -> violations.report(
-                Promise.P2,
-                "accountId=" + accountId + ": orderId=" + orderId + " is open as " + OrderTerms.describe(terms)
+        unmatchedTerms.forEachLong((orderId, terms) -> violationConsumer.accept(
+                orderId,
+                "is open as " + OrderTerms.describe(terms)
                         + " but was never acknowledged, or was acknowledged as closed"));
     }
 }

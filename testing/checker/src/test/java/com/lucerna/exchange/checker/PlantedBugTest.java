@@ -214,7 +214,7 @@ final class PlantedBugTest {
         }
 
         void auditAccount() {
-            var audit = new OpenOrderAudit(account, machine.violations);
+            OpenOrderAudit audit = checker.createOrderAudit();
             exchange.book.forEach((orderId, order) -> {
                 if (order.account() == account) {
                     audit.recordReadOrder(orderId, order.terms());

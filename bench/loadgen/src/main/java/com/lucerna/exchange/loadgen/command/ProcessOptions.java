@@ -70,14 +70,18 @@ final class ProcessOptions {
 
     /** Returns the start time, which must lie ahead, in Unix milliseconds. */
     long parseStartTimeMs() {
+        Instant start = parseStartTime();
+        if (start.isBefore(Instant.now())) {
+            throw new UserInputException("--start-time=" + start + " has passed; it is now " + Instant.now());
+        }
+        return start.toEpochMilli();
+    }
+
+    Instant parseStartTime() {
         try {
-            Instant start = startTime.matches("[0-9]{1,11}")
+            return startTime.matches("[0-9]{1,11}")
                     ? Instant.ofEpochSecond(Long.parseLong(startTime))
                     : Instant.parse(startTime);
-            if (start.isBefore(Instant.now())) {
-                throw new UserInputException("--start-time=" + start + " has passed; it is now " + Instant.now());
-            }
-            return start.toEpochMilli();
         } catch (DateTimeParseException e) {
             throw new UserInputException(
                     "--start-time=" + startTime + " is neither Unix seconds nor an ISO 8601 instant", e);

@@ -3,6 +3,7 @@ package com.lucerna.exchange.loadgen.command;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.run.ProgressFormat;
 import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.worker.LostWorkerAudit;
 import com.lucerna.exchange.loadgen.worker.Worker;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -52,6 +53,12 @@ final class WorkerCommand implements Runnable {
             description = "Give each busy load thread a CPU of its own, on which it polls.")
     private boolean isCpuPlacementEnabled;
 
+    @Option(
+            names = "--accounts-only",
+            description =
+                    "After the run, for a worker that was lost: read its accounts, so that 'merge' can check P11.")
+    private boolean isAccountsOnly;
+
     @Option(names = "--supervised", hidden = true)
     private boolean isSupervised;
 
@@ -62,6 +69,12 @@ final class WorkerCommand implements Runnable {
         if (workerIndex < 0 || workerIndex >= context.plan().getWorkerCount()) {
             throw new UserInputException("--index=" + workerIndex + " is outside [0, "
                     + (context.plan().getWorkerCount() - 1) + "]");
+        }
+        if (isAccountsOnly) {
+            context.clock().setStartTimeMs(options.parseStartTime().toEpochMilli());
+            LostWorkerAudit.readAccounts(context, workerIndex);
+            options.writeResult(context, workerIndex, null);
+            return;
         }
         LongSupplier startTime =
                 isSupervised ? followSupervisor()::join : checkPreloadEndsBefore(options.parseStartTimeMs());

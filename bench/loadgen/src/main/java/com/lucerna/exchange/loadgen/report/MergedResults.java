@@ -13,11 +13,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** The results of all processes of one run, with the sums over its workers. */
@@ -40,7 +42,7 @@ final class MergedResults {
         long receivedCount;
     }
 
-    MergedResults(Workload workload, List<ProcessResult> processes) {
+    MergedResults(Workload workload, List<ProcessResult> processes, List<Observation> externalObservations) {
         this.workload = workload;
         this.processes = processes;
         loads = processes.stream()
@@ -48,8 +50,9 @@ final class MergedResults {
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(MergedResults::countOffered).reversed())
                 .toList();
-        observationsByMetric = processes.stream()
-                .flatMap(process -> process.observations().observations().stream())
+        observationsByMetric = Stream.concat(
+                        externalObservations.stream(),
+                        processes.stream().flatMap(process -> process.observations().observations().stream()))
                 .sorted(Comparator.comparingDouble(Observation::startSeconds))
                 .collect(Collectors.groupingBy(Observation::metric));
         while (seconds.size() < workload.getDurationSeconds()) {
@@ -76,6 +79,18 @@ final class MergedResults {
                 target.receivedCount += source.receivedCount();
             }
         }
+    }
+
+    /** Returns the indexes of the workers whose load is in no result. */
+    List<Integer> listLostWorkers() {
+        Set<Integer> presentIndexes = processes.stream()
+                .filter(process -> process.load() != null)
+                .map(ProcessResult::workerIndex)
+                .collect(Collectors.toSet());
+        return IntStream.range(0, processes.getFirst().workerCount())
+                .filter(index -> !presentIndexes.contains(index))
+                .boxed()
+                .toList();
     }
 
     /** Returns the observations of all processes, by start time. */

@@ -7,6 +7,7 @@ import com.lucerna.exchange.loadgen.result.LoadResult;
 import com.lucerna.exchange.loadgen.result.Metric;
 import com.lucerna.exchange.loadgen.result.ProcessResult;
 import com.lucerna.exchange.loadgen.workload.Event;
+import com.lucerna.exchange.loadgen.workload.ExternalFault;
 import com.lucerna.exchange.loadgen.workload.Workload;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.RawValue;
 
@@ -32,7 +34,7 @@ public final class Report {
     private final MergedResults results;
     private final Workload workload;
     private final List<Violation> violations;
-    private final List<String> uncheckedPromises;
+    private final List<String> uncheckedPromises = new ArrayList<>();
     private final List<String> skippedFeatures;
     private final List<String> missedExpectations;
     private final List<MissedBound> missedBounds = new ArrayList<>();
@@ -50,20 +52,29 @@ public final class Report {
 
     /** Merges the results of the controller and of the workers. Missing ones leave the checks of sums undone. */
     public Report(Workload workload, List<ProcessResult> processes) {
+        this(workload, processes, null);
+    }
+
+    /** {@code externalFaults} are all the faults that the run did not inject itself, or null if they are unknown. */
+    public Report(Workload workload, List<ProcessResult> processes, @Nullable List<ExternalFault> externalFaults) {
         this.workload = workload;
-        results = new MergedResults(workload, processes);
+        results = new MergedResults(
+                workload, processes, externalFaults == null ? List.of() : TimelineChecks.convertFaults(externalFaults));
         var evidence = new EvidenceCollector();
         processes.forEach(process -> evidence.addEvidence(process.evidence()));
         int missingCount = processes.getFirst().workerCount() + 1 - processes.size();
         if (missingCount > 0) {
             evidence.addOmission("the results of processCount=" + missingCount + " processes are missing");
         }
+        if (!results.listLostWorkers().isEmpty()) {
+            evidence.markHistoryLost();
+        }
         // After the risk scan has settled each position, a market holds less than one unit of rounding remainders.
-        uncheckedPromises = evidence.checkTotals(
+        uncheckedPromises.addAll(evidence.checkTotals(
                 workload.listActions(Event.Funding.class).isEmpty()
                         ? 0
-                        : workload.markets().size());
-        TimelineChecks.checkTimeline(results, evidence.getViolationLog());
+                        : workload.markets().size()));
+        uncheckedPromises.addAll(TimelineChecks.checkTimeline(results, evidence.getViolationLog()));
         violations = evidence.getViolationLog().getViolations();
         skippedFeatures = Stream.concat(
                         workload.skippedKeys().stream(),
@@ -100,6 +111,7 @@ public final class Report {
                 "start_time",
                 Instant.ofEpochMilli(results.processes.getFirst().startTimeMs()).toString());
         root.put("worker_count", results.loads.size());
+        root.put("lost_workers", results.listLostWorkers());
         root.putAll(runFigures);
         addOutcome(root, _ -> true, missedExpectations);
         root.put("unchecked", uncheckedPromises);
@@ -131,6 +143,9 @@ public final class Report {
                         .collect(Collectors.joining(" ")));
         lines.add("results: " + results.sumCounts(LoadResult::resultCodes) + " refusals: "
                 + results.sumCounts(LoadResult::refusalReasons));
+        if (!results.listLostWorkers().isEmpty()) {
+            lines.add("lost workers, whose clients are in no figure: " + results.listLostWorkers());
+        }
         skippedFeatures.forEach(feature -> lines.add("skipped: " + feature));
         uncheckedPromises.forEach(reason -> lines.add("not checked: " + reason));
         missedBounds.forEach(missed -> lines.add("missed: " + missed.describe()));

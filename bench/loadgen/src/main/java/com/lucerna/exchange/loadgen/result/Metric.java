@@ -20,7 +20,7 @@ public enum Metric {
     FAULT,
     /** An interval in which faults left the active cluster without a majority. */
     NO_MAJORITY,
-    /** Present if the controller injected every fault of the run itself. */
+    /** Present if the times of all faults of the run are known. */
     FAULTS_CONTROLLED,
     /** From the end of a fault until the operator is under 1 s behind. */
     REJOIN,

@@ -152,9 +152,7 @@ public final class Trader {
      * closed. Yields the number forgotten. {@code otherOrderId} is an open order that was placed directly, or 0.
      */
     public CompletableFuture<Integer> auditOrders(long otherOrderId) {
-        var audit = new OpenOrderAudit(
-                context.plan.getAccountId(clientIndex),
-                context.thread.getContext().getViolations());
+        OpenOrderAudit audit = session.getChecker().createOrderAudit();
         return session.readPages(
                         cursor -> Queries.encodeOrdersQuery(0, Queries.MAX_PAGE_SIZE, cursor),
                         (buffer, offset) -> OrderPages.decodePage(buffer, offset, (orderId, terms) -> {

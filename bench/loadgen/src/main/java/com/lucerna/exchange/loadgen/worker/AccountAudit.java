@@ -20,7 +20,7 @@ final class AccountAudit {
     }
 
     /** Adds an account whose positions are all in the run's markets. */
-    private static void addAccount(AccountState account, RunPlan plan, Balances.Accumulator balances) {
+    static void addAccount(AccountState account, RunPlan plan, Balances.Accumulator balances) {
         balances.addAccount(account.equity(), account.depositedTotal(), account.withdrawnTotal());
         for (AccountState.Position position : account.positions()) {
             int marketIndex = plan.findMarketIndex(position.marketId());

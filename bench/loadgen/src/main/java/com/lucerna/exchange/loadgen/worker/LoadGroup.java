@@ -70,7 +70,7 @@ final class LoadGroup {
         return Futures.runEach(IntStream.of(clientIndexes).boxed().toList(), MAX_CONCURRENT_LOGINS, clientIndex -> {
             if (clientIndex >= plan.getRoles().getSessionCount()) {
                 return plan.getRoles().isLeveraged(clientIndex)
-                        ? visitOfflineAccount(clientIndex, session -> preloader.openPositions(session, clientIndex))
+                        ? visitAccount(thread, clientIndex, session -> preloader.openPositions(session, clientIndex))
                         : Futures.createCompleted();
             }
             var trader = new Trader(trading, clientIndex);
@@ -132,7 +132,7 @@ final class LoadGroup {
                         Futures.runEach(
                                 offlineIndexes,
                                 MAX_CONCURRENT_LOGINS,
-                                index -> visitOfflineAccount(index, session -> audit.auditAccount(session, index)))))
+                                index -> visitAccount(thread, index, session -> audit.auditAccount(session, index)))))
                 .thenApply(_ -> audit.addEvidence());
     }
 
@@ -197,8 +197,9 @@ final class LoadGroup {
         return probe.placeOrder();
     }
 
-    private CompletableFuture<Boolean> visitOfflineAccount(
-            int clientIndex, Function<ClientSession, CompletableFuture<?>> task) {
+    /** Logs in, runs {@code task} and closes the session. */
+    static CompletableFuture<Boolean> visitAccount(
+            ClientThread thread, int clientIndex, Function<ClientSession, CompletableFuture<?>> task) {
         ClientSession session = thread.createClientSession(clientIndex);
         return session.connect().thenCompose(_ -> task.apply(session)).thenApply(_ -> {
             // The session is still inside the callback that completed the task.

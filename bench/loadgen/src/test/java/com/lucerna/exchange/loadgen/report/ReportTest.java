@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.lucerna.exchange.checker.Balances;
+import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.checker.StreamChecker;
+import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.Workloads;
@@ -17,15 +20,19 @@ import com.lucerna.exchange.loadgen.result.Metric;
 import com.lucerna.exchange.loadgen.result.ProcessResult;
 import com.lucerna.exchange.loadgen.run.ResultFiles;
 import com.lucerna.exchange.loadgen.session.RunContext;
+import com.lucerna.exchange.loadgen.workload.ExternalFault;
 import com.lucerna.exchange.loadgen.workload.WorkloadSource;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -118,6 +125,89 @@ final class ReportTest {
         assertThat(mergeResults(source).get("ack_p99_ms").asDouble()).isCloseTo(32, withinPercentage(2));
     }
 
+    /** The run starts at Unix time 0. It has a refusal in second 2, and an upgrade with a gap from 4 s to 6 s. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                                                          | P8 P9
+            fault = [{start_time = 9, end_time = 10}]                   | P8 P9
+            fault = [{start_time = 4, end_time = 5}]                    | P8
+            fault = [{start_time = 2, end_time = 9}]                    | ''
+            fault = [{start_time = 3, end_time = 6, majority = "down"}] | ''
+            fault = [{start_time = 3, end_time = 9, majority = "down"}] | P1
+            """)
+    void checksAvailabilityAgainstFaultFile(String faultText, String expectedPromises) throws IOException {
+        WorkloadSource source = Workloads.loadSmoke(1);
+        RunContext context = createContext(source, 1);
+        var recorder = new LoadRecorder(context.getWorkload());
+        for (long timeMs = 0; timeMs < 11_000; timeMs++) {
+            long latencyMs = timeMs >= 4_000 && timeMs < 6_000 ? 6_000 - timeMs : 0;
+            recordMessage(recorder, context, timeMs * MILLISECOND_NS, latencyMs * MILLISECOND_NS);
+        }
+        recorder.recordRefusal(0, 2_500 * MILLISECOND_NS, Refusal.NO_MAJORITY, false);
+        writeResult(context, source, 0, recorder);
+        RunContext controller = createContext(source, 1);
+        controller.observations().addInterval(Metric.UPGRADE, 3, 8, 2);
+        writeResult(controller, source, ProcessResult.CONTROLLER_INDEX, null);
+
+        JsonNode report = mergeResults(source, readFaults(faultText, 0));
+        assertThat(report.get("violations").findValuesAsString("id"))
+                .asString()
+                .isEqualTo("[" + expectedPromises.replace(" ", ", ") + "]");
+        assertThat(report.get("unchecked").toString()).doesNotContain("P9");
+        assertThat(mergeResults(source).get("unchecked").toString()).contains("P1, P8 and P9");
+    }
+
+    @Test
+    void convertsFaultTimesToRunSeconds() throws IOException {
+        assertThat(readFaults("[[fault]]\nstart_time = 1800000002.5\nend_time = 1800000004", 1_800_000_000_000L))
+                .containsExactly(new ExternalFault(2.5, 4, false));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            fault = [{start_time = 3, end_time = 4}]                          | end_time
+            fault = [{start_time = 1004, end_time = 1003}]                    | end_time
+            fault = [{start_time = 1003000, end_time = 1004000}]              | start_time
+            fault = [{start_time = 1003}]                                     | end_time
+            fault = [{start_time = 1003, end_time = 1004, majorty = "down"}]  | majorty
+            faults = []                                                       | faults
+            """)
+    void rejectsInvalidFaultFile(String faultText, String expectedKey) {
+        assertThatThrownBy(() -> readFaults(faultText, 1_000_000))
+                .isInstanceOf(UserInputException.class)
+                .hasMessageContaining(expectedKey);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "101, 1"})
+    void checksConservationWithAccountsOfLostWorker(long equity, int expectedViolationCount) {
+        WorkloadSource source = Workloads.loadSmoke(1);
+        RunContext context = createContext(source, 2);
+        writeResult(context, source, ProcessResult.CONTROLLER_INDEX, null);
+        var history = new HistoryChecker(1, context.getViolations());
+        // Order 2 was acknowledged to the lost worker.
+        history.createSessionChecker(1).checkAcceptedOrder(1, 1);
+        history.createSessionChecker(2).checkAcceptedOrder(1, 3);
+        history.addEvidence(context.evidence());
+        writeResult(context, source, 0, new LoadRecorder(context.getWorkload()));
+        assertThat(mergeResults(source).get("unchecked").toString()).contains("P11");
+        RunContext replacement = createContext(source, 2);
+        var balances = new Balances.Accumulator();
+        balances.addAccount(equity, 100, 0);
+        replacement.evidence().addBalances(balances.getBalances());
+        writeResult(replacement, source, 1, null);
+
+        JsonNode report = mergeResults(source, List.of());
+        assertThat(report.get("lost_workers").toString()).isEqualTo("[1]");
+        assertThat(report.get("unchecked")).singleElement().asString().contains("P2 over all clients");
+        assertThat(report.get("violations").findValuesAsString("id"))
+                .isEqualTo(Collections.nCopies(expectedViolationCount, "P11"));
+    }
+
+    private List<ExternalFault> readFaults(String text, long startTimeMs) throws IOException {
+        return ExternalFault.readFile(Files.writeString(directory.resolve("faults.toml"), text), startTimeMs, 11);
+    }
+
     private static RunContext createContext(WorkloadSource source, int workerCount) {
         return RunContext.createContext(
                 new RunPlan(source.parseWorkload(), IdOffsets.GENESIS, workerCount), DEPLOYMENT);
@@ -140,8 +230,13 @@ final class ReportTest {
     }
 
     private JsonNode mergeResults(WorkloadSource source) {
+        return mergeResults(source, null);
+    }
+
+    private JsonNode mergeResults(WorkloadSource source, List<ExternalFault> faults) {
         return JsonMapper.shared()
-                .readTree(new Report(source.parseWorkload(), ResultFiles.readResults(List.of(directory), source))
-                        .formatJson());
+                .readTree(
+                        new Report(source.parseWorkload(), ResultFiles.readResults(List.of(directory), source), faults)
+                                .formatJson());
     }
 }
