@@ -62,6 +62,10 @@ public final class ExchangeSession {
     private boolean hasLoggedIn;
     private boolean isClosed;
     private boolean isFlushScheduled;
+
+    /** Whether the last unknown outcome came from a gateway that still reached a leader. */
+    private boolean isClusterSlow;
+
     private int accountId;
     private long logTimeOffsetMs;
     private long loginTimeMs;
@@ -300,11 +304,11 @@ public final class ExchangeSession {
             } else if (requests.hasWaiting()) {
                 // The window is full of requests whose outcome is unknown.
                 requests.refuseUnsent(
+Refusal refusal = isClusterSlow ? Refusal.OVERLOADED : Refusal.NO_MAJORITY;
                         nowMs - options.holdTimeoutMs(),
-                        sequence -> listener.onRefused(sequence, Refusal.NO_MAJORITY, 0));
+                        sequence -> listener.onRefused(sequence, refusal, 0));
             }
-            // A gateway times a resent request from its new arrival, which would leave it unanswered for too long
-            // (P10).
+            // A gateway times a resent request from its new arrival, which is too late for P10.
             requests.reportSentAsUnknown(Math.min(loginTimeMs - 1, nowMs - options.holdTimeoutMs()));
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
@@ -381,6 +385,7 @@ public final class ExchangeSession {
                 for (int index = 0; index < unknown.count(); index++) {
                     requests.handleUnknown(unknown.firstSequence() + index);
                 }
+                isClusterSlow = unknown.isCutOff() == Flag.NO;
                 moveIfCutOff(unknown.isCutOff() == Flag.YES);
             }
             case ReadReplyDecoder.TEMPLATE_ID -> {

@@ -14,6 +14,9 @@ final class ElectionTimeout {
     /** The time without a delay after which the timeout halves, in configured timeouts. */
     private static final int HALVING_INTERVAL_TIMEOUTS = 50;
 
+    /** After a late heartbeat the halved timeout is unused for this multiple of its silence: 7 to 25 s by default. */
+    private static final int PUNCTUAL_TIME_PER_SILENCE = 500;
+
     private final long configuredNs;
     private long timeoutNs;
     private long lastSilenceNs;
@@ -21,11 +24,12 @@ final class ElectionTimeout {
     private long firstDelayNs;
     private long takeoverEndNs;
     private long halvingDeadlineNs;
-    private long lastLateHeartbeatNs;
+    private long punctualFromNs;
 
     ElectionTimeout(long configuredNs) {
         this.configuredNs = configuredNs;
         timeoutNs = configuredNs;
+        punctualFromNs = HALVING_INTERVAL_TIMEOUTS * configuredNs;
     }
 
     long getDurationNs() {
@@ -42,8 +46,7 @@ final class ElectionTimeout {
         if (nowNs < takeoverEndNs) {
             return Math.max(timeoutNs, 2 * configuredNs);
         }
-        boolean isPunctual =
-                timeoutNs == configuredNs && nowNs - lastLateHeartbeatNs > HALVING_INTERVAL_TIMEOUTS * configuredNs;
+        boolean isPunctual = timeoutNs == configuredNs && nowNs > punctualFromNs;
         return isPunctual ? configuredNs / 2 : timeoutNs;
     }
 
@@ -52,8 +55,9 @@ final class ElectionTimeout {
         if (silenceNs < lastSilenceNs && lastSilenceNs > timeoutNs / 2) {
             recordDelay(nowNs);
         }
-        if (silenceNs < lastSilenceNs && lastSilenceNs > configuredNs / 4) {
-            lastLateHeartbeatNs = nowNs;
+        if (silenceNs < lastSilenceNs && lastSilenceNs > configuredNs / 7) {
+            punctualFromNs = Math.max(
+                    punctualFromNs, nowNs + PUNCTUAL_TIME_PER_SILENCE * Math.min(lastSilenceNs, configuredNs / 2));
         }
         lastSilenceNs = silenceNs;
         if (silenceNs > timeoutNs / 4) {
