@@ -31,6 +31,7 @@ import org.agrona.concurrent.NanoClock;
 public final class LogImporter implements OperatorLink.Handler {
     private static final int NO_SOURCE = -1;
     private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long REACH_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private static final class Source {
         final OperatorLink connection;
@@ -72,6 +73,7 @@ public final class LogImporter implements OperatorLink.Handler {
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
     private int sourceId = NO_SOURCE;
     private long lastProgressNs;
+    private long lastFullReachNs;
     private long sourceTimeMs;
     private boolean isFinished;
 
@@ -97,6 +99,7 @@ public final class LogImporter implements OperatorLink.Handler {
         this.snapshots = snapshots;
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
         reporter = new CandidateReporter(spec, replica, appender, snapshots, gateways, clock.nanoTime());
+        lastFullReachNs = clock.nanoTime() - REACH_REPORT_DELAY_NS;
         stream = new ImportStream(appender, spec.settings().importWindowBytes());
         sources = new Source[sourceCluster.operators().size()];
         Arrays.setAll(
@@ -107,6 +110,9 @@ public final class LogImporter implements OperatorLink.Handler {
 
     /** Dials blue until this cluster has a registered checkpoint, which also tells blue that it is no longer needed. */
     public void maintainLinks(long nowNs) {
+        if (reporter.getMissingShardCount() == 0) {
+            lastFullReachNs = nowNs;
+        }
         ClusterState state = replica.getSubmittedState();
         isFinished |= controlEntries.isRetired()
                 || (controlEntries.isActivated()
@@ -232,8 +238,9 @@ public final class LogImporter implements OperatorLink.Handler {
                 : Math.max(0, sourceTimeMs - hasher.getOutlook().getTimeMs());
     }
 
+    /** For the status: ignores shards that were reached a moment ago, as on a busy machine. */
     public int getMissingShardCount() {
-        return reporter.getMissingShardCount();
+        return clock.nanoTime() - lastFullReachNs > REACH_REPORT_DELAY_NS ? reporter.getMissingShardCount() : 0;
     }
 
     public boolean hasReproducedDigest() {
