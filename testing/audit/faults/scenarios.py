@@ -143,7 +143,7 @@ class Scenarios:
                         await asyncio.sleep(0.1)
 
     async def _wait_for_equal_operators(self) -> None:
-        """Waits until every operator has reached every shard for the second after which it offers to lead."""
+        """Waits until every operator has reached every shard for long enough to offer to lead."""
         async with self._context.require_completion("P8", "operators that reach every gateway shard"):
             for server in self._deployment.operators:
                 while (await server.fetch_status()).get("service", {}).get(

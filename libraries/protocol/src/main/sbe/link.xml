@@ -153,7 +153,7 @@
     <field name="position" id="3" type="int64" description="Of the sender's state, or 0 while it has none"/>
     <field name="targetPosition" id="4" type="int64" description="From the leader: the receiver should load a snapshot at or after it; or 0"/>
     <field name="probeId" id="30" type="OptionalInt64" sinceVersion="2" description="Unless 0, asks for a ProbeReply and offers a control link"/>
-    <field name="reachedShardCount" id="31" type="OptionalInt32" sinceVersion="2" description="The gateway shards that have answered the sender's probes for a second"/>
+    <field name="reachedShardCount" id="31" type="OptionalInt32" sinceVersion="2" description="The gateway shards that have answered the sender's probes for 400 ms"/>
     <field name="serviceDelayNs" id="32" type="OptionalInt64" sinceVersion="2" description="What the sender's links and CPU add to a request if it leads"/>
     <field name="failedDelayNs" id="33" type="OptionalInt64" sinceVersion="2" description="That delay when it recently handed over to a better operator, or 0"/>
   </sbe:message>

@@ -303,10 +303,9 @@ public final class ExchangeSession {
                 connector.sampleRequestAge(requests.getOldestSequence(), nowMs - requests.getOldestSubmitTimeMs());
             } else if (requests.hasWaiting()) {
                 // The window is full of requests whose outcome is unknown.
+                Refusal refusal = isClusterSlow ? Refusal.OVERLOADED : Refusal.NO_MAJORITY;
                 requests.refuseUnsent(
-Refusal refusal = isClusterSlow ? Refusal.OVERLOADED : Refusal.NO_MAJORITY;
-                        nowMs - options.holdTimeoutMs(),
-                        sequence -> listener.onRefused(sequence, refusal, 0));
+                        nowMs - options.holdTimeoutMs(), sequence -> listener.onRefused(sequence, refusal, 0));
             }
             // A gateway times a resent request from its new arrival, which is too late for P10.
             requests.reportSentAsUnknown(Math.min(loginTimeMs - 1, nowMs - options.holdTimeoutMs()));

@@ -13,7 +13,7 @@ public final class GatewayReach {
     private static final long MAX_IDLE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** Exceeds the spread of the times at which a gateway reconnects to the operators. */
-    private static final long STABLE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long STABLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** One connection of a shard. */
     public final class Connection {
@@ -92,7 +92,7 @@ public final class GatewayReach {
         return reachedCount;
     }
 
-    /** Returns the shards that were reached throughout the last second. Other operators compare themselves with it. */
+    /** Returns the shards that were reached throughout the last 400 ms. Other operators compare themselves with it. */
     public int getStableCount() {
         return stableCount;
     }

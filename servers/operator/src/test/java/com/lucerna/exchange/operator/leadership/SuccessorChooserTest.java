@@ -1,0 +1,64 @@
+package com.lucerna.exchange.operator.leadership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SuccessorChooserTest {
+    private static final long MS = 1_000_000;
+
+    private final SuccessorChooser chooser = new SuccessorChooser(100 * MS);
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            equal operators,                        8,   5, true,  8,   5,   0,   -1
+            one missing shard,                      7,   5, true,  8,   5,   0,  160
+            peer that cannot lead,                  0, 500, false, 8,   5,   0,   -1
+            slow leader,                            8,  31, true,  8,   5,   0,  710
+            delay within the margin,                8,  30, true,  8,   5,   0,   -1
+            quick peer with fewer shards,           8, 500, true,  7,   5,   0,   -1
+            peer that was slow as the leader,       7, 900, true,  8,   5, 100,   -1
+            peer that was cut off as the leader,    0,   5, true,  8,   5,   5,  160
+            missing shards while the peer is slow,  0, 125, true,  8, 125,   0, 1760
+            """)
+    void handsOverAfterExpectedTime(
+            String name,
+            int ownShardCount,
+            long ownDelayMs,
+            boolean canPeerLead,
+            int peerShardCount,
+            long peerDelayMs,
+            long peerFailedDelayMs,
+            long expectedMs) {
+        var own = new Fitness(true, ownShardCount, ownDelayMs * MS, 0);
+        Fitness[] peers = {
+            Fitness.UNKNOWN, new Fitness(canPeerLead, peerShardCount, peerDelayMs * MS, peerFailedDelayMs * MS)
+        };
+
+        long choiceMs = -1;
+        for (long timeMs = 10; timeMs < 5000 && choiceMs < 0; timeMs += 10) {
+            choiceMs = chooser.chooseSuccessor(own, peers, 10 * MS) == null ? -1 : timeMs;
+        }
+
+        assertThat(choiceMs).as(name).isEqualTo(expectedMs);
+    }
+
+    @Test
+    void oneLongPauseKeepsTheLeader() {
+        Fitness[] peers = {new Fitness(true, 8, MS, 0)};
+
+        assertThat(chooser.chooseSuccessor(new Fitness(true, 0, 5000 * MS, 0), peers, 5000 * MS))
+                .isNull();
+    }
+
+    @Test
+    void leaderWithoutLogSpaceChoosesWidestAndThenQuickestPeer() {
+        Fitness[] peers = {new Fitness(true, 7, MS, 0), new Fitness(true, 8, 9 * MS, 0), new Fitness(true, 8, 5 * MS, 0)
+        };
+
+        assertThat(chooser.chooseSuccessor(new Fitness(false, 8, MS, 0), peers, 10 * MS))
+                .isEqualTo(new SuccessorChooser.Choice(2, "was short of log space"));
+    }
+}
