@@ -1,26 +1,92 @@
-# Prometheus alert rules. Scrape each status port every 5 s, in the jobs lucerna-operator-G (one for each cluster
-# generation G), lucerna-gateway and lucerna-registry.
+# Prometheus alert rules for the jobs of prometheus-targets.json. A server that is down has no series except "up", so a
+# rule that must fire during an outage uses absent() or "up". Test with: promtool test rules alerts.test.yml
 groups:
   - name: lucerna
     rules:
+      # One series, with the job of the cluster that the gateways last sent orders to.
+      - record: lucerna:active_cluster
+        expr: >-
+          label_replace(
+          count_values("job", max(max_over_time(lucerna_gateway_generation[1h])) > 0),
+          "job", "lucerna-operator-$1", "job", "(.*)")
+      # Each cluster's voters in excess of a majority.
+      - record: lucerna:spare_operators
+        expr: >-
+          (sum by (job) (lucerna_is_recovered) or 0 * count by (job) (up{job=~"lucerna-operator-.*"}))
+          - floor(count by (job) (up{job=~"lucerna-operator-.*"}) / 2) - 1
+      # The epochs since the last registered checkpoint.
+      - record: lucerna:unregistered_epochs
+        expr: >-
+          max(lucerna_epoch and lucerna_is_leader == 1) - max(max_over_time(lucerna_registry_latest_epoch[1d]))
+      # The leader's count, because an operator that restarts or joins counts the earlier aborts again.
+      - record: lucerna:aborted_handoffs
+        expr: >-
+          max(lucerna_handoffs_aborted and lucerna_is_leader == 1)
+      - alert: LucernaNoLeader
+        expr: >-
+          absent(lucerna_is_leader == 1)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Trading has stopped: no operator leads."
+          runbook: docs/runbooks.md#majority-lost
+      - alert: LucernaNoGateway
+        expr: >-
+          absent(lucerna_gateway_has_leader == 1)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Trading has stopped: no gateway is up and reaches a leader."
+          runbook: docs/runbooks.md#gateways-down
       - alert: LucernaNoAcknowledgments
         expr: >-
           max(lucerna_gateway_oldest_input_age_ms) > 1000
-          or max(lucerna_gateway_has_leader) == 0
         for: 0s
         labels: { severity: critical }
         annotations:
-          summary: "A request has waited over 1 s, or no gateway has a leader."
+          summary: "A request has waited over 1 s."
           runbook: docs/runbooks.md#majority-lost
-      - alert: LucernaOperatorsMissing
+      - alert: LucernaOrdersRefused
         expr: >-
-          count by (job) (up{job=~"lucerna-operator.*"}) - sum by (job) (lucerna_is_recovered)
-          >= floor((count by (job) (up{job=~"lucerna-operator.*"}) - 1) / 2)
+          max(lucerna_admission and lucerna_is_leader == 1) > 0
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "One more failure loses the majority."
+          summary: "The leader refuses new orders: its log is full, stalled or overloaded."
+          runbook: docs/runbooks.md#disk-full
+      - alert: LucernaNoOpenMarket
+        expr: >-
+          min(lucerna_market_mode and on (instance) lucerna_gateway_has_leader == 1) > 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "No market is open."
+          runbook: docs/runbooks.md#markets-closed
+      # A gateway without a leader keeps the values that it last read.
+      - alert: LucernaIndexStale
+        expr: >-
+          max by (market) (lucerna_market_is_index_stale and on (instance) lucerna_gateway_has_leader == 1) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The index of {{ $labels.market }} is stale, so its liquidations and triggers are paused."
+          runbook: docs/runbooks.md#index-stale
+      - alert: LucernaOperatorsMissing
+        expr: >-
+          lucerna:spare_operators <= 0 and on (job) lucerna:active_cluster
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The active cluster, {{ $labels.job }}, has no operator to spare for a majority."
           runbook: docs/runbooks.md#leader-lost
+      - alert: LucernaStandbyOperatorsMissing
+        expr: >-
+          lucerna:spare_operators <= 0 unless on (job) lucerna:active_cluster and on () lucerna:active_cluster
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }}, which is not the active cluster, has no operator to spare for a majority."
+          runbook: docs/runbooks.md#aborted-upgrade
       - alert: LucernaServerDown
         expr: >-
           up{job=~"lucerna-.*"} == 0
@@ -28,15 +94,32 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbooks.md#leader-lost
+          runbook: docs/runbooks.md#server-down
+      - alert: LucernaTargetsMissing
+        expr: >-
+          (lucerna:active_cluster unless on (job) up) or absent(up{job=~"lucerna-operator-.*"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Prometheus has no target in the active cluster."
+          runbook: docs/runbooks.md#alerts
+      # The count starts at 0 in each process. An increase would miss a divergence before the first scrape.
       - alert: LucernaDigestMismatch
         expr: >-
-          delta(lucerna_divergences[15m]) > 0
+          max_over_time(lucerna_divergences[15m]) > 0 and on (job) lucerna:active_cluster
         for: 0s
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} was outvoted on a hash or a digest, or failed the audit."
           runbook: docs/runbooks.md#digest-split
+      - alert: LucernaStandbyDiverged
+        expr: >-
+          lucerna_divergences > 0 unless on (job) lucerna:active_cluster
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} computes other results than the active cluster."
+          runbook: docs/runbooks.md#aborted-upgrade
       - alert: LucernaFalseCheckpoint
         expr: >-
           lucerna_uncomputed_checkpoint_alarms > 0
@@ -47,8 +130,7 @@ groups:
           runbook: docs/runbooks.md#false-checkpoint
       - alert: LucernaCheckpointsLate
         expr: >-
-          max(lucerna_epoch and lucerna_is_leader == 1) - max(lucerna_registry_latest_epoch) > 2
-          or absent(lucerna_registry_latest_epoch)
+          lucerna:unregistered_epochs > 2 or absent(lucerna_registry_latest_epoch)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -73,25 +155,16 @@ groups:
           runbook: docs/runbooks.md#aborted-upgrade
       - alert: LucernaUpgradeAborted
         expr: >-
-          delta(lucerna_handoffs_aborted[15m]) > 0 and lucerna_is_leader == 1
+          lucerna:aborted_handoffs > min_over_time(lucerna:aborted_handoffs[15m])
         for: 0s
         labels: { severity: warning }
         annotations:
           summary: "A handoff was aborted."
           runbook: docs/runbooks.md#aborted-upgrade
-      - alert: LucernaIndexStale
-        expr: >-
-          max(lucerna_exchange_stale_markets) > 0
-        for: 15s
-        labels: { severity: critical }
-        annotations:
-          summary: "Liquidations and triggers are paused in {{ $value }} markets."
-          runbook: docs/runbooks.md#index-stale
       - alert: LucernaLogSpaceLow
         expr: >-
           lucerna_log_free_bytes < 512 * 1024 * 1024
-          or (predict_linear(lucerna_log_free_bytes[30m], 3600) < 0
-          and on () max(lucerna_epoch and lucerna_is_leader == 1) - max(lucerna_registry_latest_epoch) > 2)
+          or (predict_linear(lucerna_log_free_bytes[30m], 3600) < 0 and on () lucerna:unregistered_epochs > 2)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -105,11 +178,43 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its snapshot volume."
           runbook: docs/runbooks.md#disk-full
+      - alert: LucernaNoCurrentArchive
+        expr: >-
+          count(up{job="lucerna-archive"}) unless on () lucerna_archive_lag_ms < 60000
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No archive is up and within a minute of the log, so history can be lost."
+          runbook: docs/runbooks.md#archive-behind
+      - alert: LucernaArchiveHole
+        expr: >-
+          lucerna_archive_holes > 0
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks a part of the log."
+          runbook: docs/runbooks.md#archive-behind
+      - alert: LucernaClockOffset
+        expr: >-
+          abs(lucerna_clock_offset_ms) > 250
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the cluster's by over 250 ms."
+          runbook: docs/runbooks.md#wrong-clock
       - alert: LucernaOperatorAlarm
         expr: >-
-          lucerna_alarms > 0
+          lucerna_alarms{job!="lucerna-archive"} > 0
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lists an alarm in its status."
-          runbook: docs/runbooks.md#leader-lost
+          runbook: docs/runbooks.md#server-alarm
+      - alert: LucernaArchiveAlarm
+        expr: >-
+          lucerna_alarms{job="lucerna-archive"} > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lists an alarm in its status."
+          runbook: docs/runbooks.md#archive-behind

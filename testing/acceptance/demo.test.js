@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { get } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
+import { launchBrowser, openConsole } from "./browser.js";
 import { ROOT, createTemporaryDirectory, removeDirectory, runProgram, startDemo, waitUntil } from "./deployment.js";
 
 async function runDemo(install, check) {
@@ -30,21 +30,16 @@ test("the archive trades, and its console shows the cluster", () =>
       await runProgram("tar", ["-xzf", archive, "--strip-components=1", "-C", directory]);
     },
     async (url) => {
-      const executablePath = (await runProgram("sh", ["-c", "command -v chromium"])).stdout.trim();
-      const browser = await chromium.launch({ executablePath });
+      const browser = await launchBrowser();
       try {
-        const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
-        page.setDefaultTimeout(300_000);
         const problems = [];
-        page.on("pageerror", (error) => problems.push(error.message));
-        page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
-        await page.goto(url);
+        const page = await openConsole(browser, url, problems);
 
         await page.locator("#operators td", { hasText: "LEADER" }).waitFor();
         await page.locator("#rate", { hasText: /^[1-9]/ }).waitFor();
-        await page.locator("#latency", { hasText: /p99 ≤ (?!0\.00)/ }).waitFor();
+        await page.locator("#p99", { hasText: /p99 ≤ (?!0\.00)/ }).waitFor();
         await page
-          .locator("#checkpoints td", { hasText: /^[0-9a-f]{16}…$/ })
+          .locator("#checkpoints td", { hasText: /^[0-9a-f]{64}$/ })
           .first()
           .waitFor();
         const secondSymbol = await page.locator("#market option").nth(1).textContent();
@@ -52,7 +47,7 @@ test("the archive trades, and its console shows the cluster", () =>
         await page.waitForResponse(`${url}api/markets/2`);
         await page.locator("#book td", { hasText: "bid" }).first().waitFor();
         await page.locator("#trades td").first().waitFor();
-        assert.equal(await page.locator("#operators tr").count(), 4);
+        assert.equal(await page.locator("#operators tr").count(), 3);
         assert.deepEqual(problems, []);
       } finally {
         await browser.close();

@@ -86,6 +86,7 @@ public final class LocalCluster implements AutoCloseable {
                 getRetiredMarker(generation),
                 "While this file exists, 'lucerna cluster' ignores this cluster.\n",
                 DurableFiles.Access.PUBLIC);
+        ScrapeTargets.writeFile(deployment);
         Node.listOperators(deployment, generation).forEach(this::killNode);
     }
 

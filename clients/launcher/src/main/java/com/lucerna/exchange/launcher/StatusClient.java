@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -63,7 +64,7 @@ public final class StatusClient {
         return selectLeader(readStatuses(operators));
     }
 
-    static Optional<Node> selectLeader(Map<Node, JsonNode> statuses) {
+    public static Optional<Node> selectLeader(Map<Node, JsonNode> statuses) {
         return statuses.entrySet().stream()
                 .filter(entry -> entry.getValue().path("role").asString("").equals("LEADER"))
                 .max(Comparator.<Map.Entry<Node, JsonNode>>comparingInt(
@@ -84,13 +85,21 @@ public final class StatusClient {
 
     private <T> CompletableFuture<Optional<T>> requestDocument(
             Node node, String path, Duration timeout, Function<String, T> parser) {
+        return HTTP.sendAsync(
+                        HttpRequest.newBuilder(createUri(node, path))
+                                .timeout(timeout)
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString())
+                // The request's own timeout ends with the headers.
+                .orTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(response -> Optional.of(parser.apply(response.body())))
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    private URI createUri(Node node, String path) {
         InetSocketAddress address = node.getStatusAddress(deployment);
         try {
-            var uri = new URI("http", null, address.getHostString(), address.getPort(), path, null, null);
-            return HTTP.sendAsync(
-                            HttpRequest.newBuilder(uri).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString())
-                    .thenApply(response -> Optional.of(parser.apply(response.body())))
-                    .exceptionally(_ -> Optional.empty());
+            return new URI("http", null, address.getHostString(), address.getPort(), path, null, null);
         } catch (URISyntaxException exception) {
             throw new UserInputException("host=" + address.getHostString() + " is not valid in a URL", exception);
         }

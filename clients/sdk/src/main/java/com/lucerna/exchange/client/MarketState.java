@@ -25,6 +25,14 @@ public record MarketState(
         long nextFundingTimeMs,
         long openInterestLots,
         long restingOrderCount) {
+    /** Returns whether the market is open, and its index has timed out at the log time {@code timeMs}. */
+    public boolean hasStaleIndex(long timeMs) {
+        return mode == MarketMode.OPEN
+                && indexPriceTicks > 0
+                && parameters.indexTimeoutMs() > 0
+                && timeMs - indexTimeMs > parameters.indexTimeoutMs();
+    }
+
     public static List<MarketState> decodeList(DirectBuffer buffer, int offset) {
         MarketsReplyDecoder reply = Messages.wrapDecoder(new MarketsReplyDecoder(), buffer, offset);
         List<MarketState> markets = new ArrayList<>();

@@ -1,202 +1,239 @@
-// Polls the console's server and renders its data. All text goes through textContent, so none is ever markup.
-const POLL_INTERVAL_MS = 1000;
-const CHART = { left: 52, right: 596, top: 8, bottom: 112, minSpanMs: 60_000 };
+// Polls the console's server, and renders its last data with their ages.
+import { createLinearScale, createLogarithmicScale, formatTime, renderChart } from "./charts.js";
+import { getElement, renderRows, setText } from "./elements.js";
 
-/** @param {string} id */
-const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-/** @param {number | undefined} value */
-const formatCount = (value) => (value === undefined ? "" : Math.round(value).toLocaleString("en-US"));
-/** The operators are read at slightly different times, so a shorter lag would be noise. @param {number} lagMs */
-const formatLag = (lagMs) => (lagMs < 1000 ? "< 1 s" : `${formatCount(lagMs / 1000)} s`);
+const POLL_INTERVAL_MS = 500;
+const REQUEST_TIMEOUT_MS = 5000;
+/** @type {Record<string, [string, string]>} */
+const BANNERS = {
+  RUNNING: ["good", "Trading is running"],
+  RESTRICTED: ["warning", "Trading is restricted"],
+  STOPPED: ["bad", "Trading has stopped"],
+  UNKNOWN: ["warning", "Trading status is unknown"],
+};
+/** @type {Record<string, string>} */
+const STATE_CLASSES = {
+  LEADER: "good",
+  ACTIVE: "good",
+  LOADING: "warning",
+  RECOVERING: "warning",
+  ABORTED: "warning",
+  UNREACHABLE: "bad",
+  NOT_READY: "bad",
+  DIVERGED: "bad",
+};
 
-/** @param {string} id @param {string[]} headings @param {{cells: unknown[], tone?: string}[]} rows */
-function renderTable(id, headings, rows) {
-  const table = /** @type {HTMLTableElement} */ (getElement(id));
-  table.replaceChildren();
-  table
-    .insertRow()
-    .append(...headings.map((textContent) => Object.assign(document.createElement("th"), { textContent })));
-  for (const { cells, tone } of rows) {
-    const row = Object.assign(table.insertRow(), { className: tone ?? "" });
-    cells.forEach((cell) => (row.insertCell().textContent = String(cell ?? "")));
+const marketSelect = /** @type {HTMLSelectElement} */ (getElement("market"));
+const getMarketPath = () => marketSelect.value && `api/markets/${marketSelect.value}`;
+/** The last reply by path. Its time is the request's, so a delayed reply is not taken as fresh.
+ * @type {Map<string, {body: any, requestTimeMs: number}>} */
+const replies = new Map();
+
+/** @param {number | null | undefined} value */
+const formatCount = (value) => (value == null ? "" : Math.round(value).toLocaleString("en-US"));
+/** @param {number | null | undefined} durationMs */
+function formatDuration(durationMs) {
+  if (durationMs == null) return "";
+  if (durationMs < 1000) return "< 1 s";
+  return durationMs < 120_000 ? `${Math.floor(durationMs / 1000)} s` : `${formatCount(durationMs / 60_000)} min`;
+}
+/** @param {number} ageMs NaN if there is no data */
+const formatAge = (ageMs) => (Number.isNaN(ageMs) ? "no data" : `${formatDuration(ageMs)} ago`);
+
+/** Marks the panels of one source. @param {string} source @param {number} ageMs @param {number} maxAgeMs */
+function renderAge(source, ageMs, maxAgeMs) {
+  for (const label of document.querySelectorAll(`[data-source=${source}] .age`)) {
+    label.closest("section")?.classList.toggle("stale", !(ageMs < maxAgeMs));
+    setText(label, `${ageMs >= maxAgeMs ? "STALE, " : ""}${formatAge(ageMs)}`);
   }
 }
 
-/** @param {string} name @param {Record<string, string | number>} attributes */
-function createShape(name, attributes, text = "") {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", name);
-  Object.entries(attributes).forEach(([key, value]) => shape.setAttribute(key, String(value)));
-  shape.textContent = text;
-  return shape;
+/** @param {string} className @param {string} headline @param {string} reason */
+function renderBanner(className, headline, reason) {
+  getElement("banner").className = className;
+  setText(getElement("headline"), headline);
+  setText(getElement("reason"), reason);
+  document.title = `${headline} · Lucerna`;
 }
 
-/** @param {string} id @param {Record<string, number>[]} samples @param {string[]} keys */
-function renderChart(id, samples, keys) {
-  const { left, right, top, bottom } = CHART;
-  const highest = Math.max(...samples.flatMap((sample) => keys.map((key) => sample[key]))) || 1;
-  const step = 10 ** Math.floor(Math.log10(highest));
-  const scale = Math.ceil(highest / step) * step;
-  const endMs = samples[samples.length - 1].timeMs;
-  const spanMs = Math.max(CHART.minSpanMs, endMs - samples[0].timeMs);
-  /** @param {number} value */
-  const toY = (value) => bottom - ((bottom - top) * value) / scale;
-  /** @param {number} timeMs */
-  const toX = (timeMs) => right - ((right - left) * (endMs - timeMs)) / spanMs;
-  getElement(id).replaceChildren(
-    ...[0, scale / 2, scale].flatMap((value) => [
-      createShape("line", { x1: left, x2: right, y1: toY(value), y2: toY(value) }),
-      createShape("text", { x: left - 6, y: toY(value) + 3, "text-anchor": "end" }, value.toLocaleString("en-US")),
-    ]),
-    createShape("text", { x: left, y: bottom + 14 }, `${Math.round(spanMs / 1000)} s ago`),
-    createShape("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
-    ...keys.map((key) =>
-      createShape("polyline", {
-        points: samples.map((sample) => `${toX(sample.timeMs)},${toY(sample[key])}`).join(" "),
-      }),
-    ),
+/** @param {any} exchange */
+function renderTrading({ trading, alarms }) {
+  const [className, headline] = BANNERS[trading.state];
+  if (trading.state === "RUNNING" && alarms.length > 0) {
+    renderBanner("warning", `${headline}, with ${alarms.length} alarm${alarms.length > 1 ? "s" : ""}`, trading.reason);
+  } else {
+    renderBanner(className, headline, trading.reason);
+  }
+}
+
+/** @param {any[]} samples */
+function renderLoad(samples) {
+  const { resultsPerSecond, p50Ms, p99Ms } = samples.at(-1);
+  setText(getElement("rate"), formatCount(resultsPerSecond) || "unknown");
+  setText(getElement("p99"), p99Ms == null ? "p99: none" : `p99 ≤ ${p99Ms.toFixed(2)}`);
+  setText(getElement("p50"), p50Ms == null ? "p50: none" : `p50 ≤ ${p50Ms.toFixed(2)}`);
+  renderChart("rate-chart", samples, ["resultsPerSecond"], createLinearScale);
+  renderChart("latency-chart", samples, ["p99Ms", "p50Ms"], createLogarithmicScale);
+}
+
+/** @param {any[]} servers @param {any[]} clusters @param {number} replyAgeMs */
+function renderServers(servers, clusters, replyAgeMs) {
+  /** @param {any} server @param {unknown[]} details */
+  const createRow = ({ name, state, ageMs }, details) => ({
+    key: name,
+    className: STATE_CLASSES[state],
+    cells: [name, state, ...details, formatAge(ageMs + replyAgeMs)],
+  });
+  const createOperatorRow = (/** @type {any} */ server) => {
+    const status = server.state === "LOADING" ? undefined : server.status;
+    return createRow(server, [
+      clusters.find((cluster) => cluster.generation === server.generation)?.role.toLowerCase(),
+      status?.epoch,
+      formatCount(status?.verifiedPosition),
+      formatDuration(server.lagMs),
+    ]);
+  };
+  renderRows("operators", servers.filter((server) => server.generation > 0).map(createOperatorRow));
+  renderRows(
+    "servers",
+    servers
+      .filter((server) => server.generation === 0)
+      .map((server) => createRow(server, [describeServer(server.status)])),
   );
 }
 
-/** @param {Record<string, number>[]} samples */
-function renderLoad(samples) {
-  const last = samples.at(-1);
-  if (last) {
-    getElement("rate").textContent = formatCount(last.resultsPerSecond);
-    getElement("latency").textContent = `p99 ≤ ${last.p99Ms.toFixed(2)}, p50 ≤ ${last.p50Ms.toFixed(2)}`;
-    renderChart("rate-chart", samples, ["resultsPerSecond"]);
-    renderChart("latency-chart", samples, ["p99Ms", "p50Ms"]);
-  }
+/** @param {any} status */
+function describeServer({ sessionCount, archivedPosition, lagMs, latestEpoch, entryCount } = {}) {
+  if (sessionCount >= 0) return `sessions: ${formatCount(sessionCount)}`;
+  if (archivedPosition > 0) return `position ${formatCount(archivedPosition)}, lag ${formatDuration(lagMs)}`;
+  if (latestEpoch >= 0) return `latest epoch: ${latestEpoch}`;
+  return entryCount >= 0 ? `journal entries: ${formatCount(entryCount)}` : "";
 }
 
-/** @param {string} state */
-const getTone = (state) => ({ LEADER: "good", UNREACHABLE: "bad", NOT_READY: "bad", RECOVERING: "bad" })[state];
+/** @param {any} upgrade */
+function describeUpgrade({ stage, detail, lagMs, replayedPerSecond, livePerSecond, catchUpEstimateS }) {
+  if (stage !== "CATCHING_UP") return detail;
+  const estimate = catchUpEstimateS < 0 ? "" : `, ${formatDuration(catchUpEstimateS * 1000)} remaining`;
+  const rates = `${formatCount(replayedPerSecond)}/s replayed, ${formatCount(livePerSecond)}/s live`;
+  return `lag ${formatDuration(lagMs)}, ${rates}${estimate}`;
+}
 
-/** @param {any} cluster */
-function renderCluster(cluster) {
-  const servers = Object.entries(cluster.servers);
-  const operators = servers.filter(([, server]) => server.kind === "OPERATOR");
-  const newestTimeMs = Math.max(...operators.map(([, { status }]) => status?.execution.timeMs ?? 0));
-  getElement("exchange").textContent = cluster.exchangeId;
-  renderLoad(cluster.samples);
-  renderTable(
-    "operators",
-    ["Operator", "Role", "Epoch", "Verified position", "Lag"],
-    operators.map(([name, { state, status }]) => ({
-      cells: [
-        name,
-        state,
-        status?.epoch,
-        formatCount(status?.verifiedPosition),
-        status && formatLag(newestTimeMs - status.execution.timeMs),
-      ],
-      tone: getTone(state),
+/** @param {{clusters: any[], alarms: any[]}} exchange */
+function renderExchange({ clusters, alarms }) {
+  getElement("alarm-panel").hidden = alarms.length === 0;
+  renderRows(
+    "alarms",
+    alarms.map((alarm) => ({
+      cells: [alarm.source, alarm.message],
+      className: alarm.isOnTradingPath ? "bad" : "warning",
     })),
   );
-  renderTable(
-    "servers",
-    ["Server", "State", "Sessions"],
-    servers
-      .filter(([, server]) => server.kind !== "OPERATOR")
-      .map(([name, { state, status }]) => ({
-        cells: [name, state, formatCount(status?.sessionCount)],
-        tone: getTone(state),
-      })),
+  renderRows(
+    "clusters",
+    clusters.map(({ generation, role, upgrade, announcements }) => ({
+      key: generation,
+      className: STATE_CLASSES[upgrade?.stage] ?? STATE_CLASSES[role],
+      cells: [
+        generation,
+        role,
+        upgrade?.stage,
+        announcements
+          .map((/** @type {any} */ { handoffEpoch, state }) => `epoch ${handoffEpoch}: ${state.toLowerCase()}`)
+          .join("\n"),
+        upgrade && describeUpgrade(upgrade),
+      ],
+    })),
   );
-  renderTable(
+}
+
+/** @param {any[]} certificates */
+function renderCheckpoints(certificates) {
+  renderRows(
     "checkpoints",
-    ["Epoch", "Cluster", "Position", "State digest", "Signers"],
-    (cluster.checkpoints ?? []).reverse().map((/** @type {any} */ { checkpoint, signatures }) => ({
+    certificates.map(({ checkpoint, signatures }) => ({
+      key: checkpoint.epoch,
       cells: [
         checkpoint.epoch,
         checkpoint.generation,
         formatCount(checkpoint.inputPosition),
-        `${checkpoint.stateDigest.slice(0, 16)}…`,
         signatures.map((/** @type {any} */ signature) => signature.memberId).join(", "),
+        checkpoint.stateDigest,
       ],
     })),
   );
-  renderUpgrades(cluster.clusters ?? [], operators.map(([, server]) => server.status).filter(Boolean));
 }
 
-/** Shows each later cluster: one that is announced, or running and not announced yet.
- * @param {any[]} records @param {any[]} statuses */
-function renderUpgrades(records, statuses) {
-  const generations = new Set([
-    ...records.map((record) => record.announcement.cluster.generation),
-    ...statuses.map((status) => status.generation),
+/** @param {{mark?: string, mode?: string, asks?: any[], bids?: any[], trades?: any[]}} view */
+function renderMarket({ mark, mode, asks = [], bids = [], trades = [] }) {
+  setText(getElement("mark"), mark && `mark ${mark}, ${mode}`);
+  renderRows("book", [
+    ...asks.toReversed().map(({ price, quantity }) => ({ cells: ["ask", price, quantity], className: "bad" })),
+    ...bids.map(({ price, quantity }) => ({ cells: ["bid", price, quantity], className: "good" })),
   ]);
-  generations.delete(1);
-  renderTable(
-    "upgrades",
-    ["Cluster", "Handoff epoch", "Registry", "Handoff", "Requests a second", "Lag, ms"],
-    [...generations]
-      .sort((first, second) => second - first)
-      .map((generation) => {
-        const record = records.findLast((candidate) => candidate.announcement.cluster.generation === generation);
-        const status = statuses
-          .filter((candidate) => candidate.generation === generation)
-          .sort((first, second) => second.execution.position - first.execution.position)[0];
-        return {
-          cells: [
-            generation,
-            record?.announcement.handoffEpoch,
-            record?.state ?? "NOT ANNOUNCED",
-            status?.handoff.phase,
-            formatCount(status?.execution.requestsPerSecond),
-            status?.handoff.importLagMs >= 0 ? formatCount(status.handoff.importLagMs) : "",
-          ],
-        };
-      }),
-  );
-}
-
-/** @param {any} view */
-function renderMarket(view) {
-  const select = /** @type {HTMLSelectElement} */ (getElement("market"));
-  for (const market of view.markets ?? []) {
-    if (![...select.options].some((option) => option.value === String(market.id))) {
-      select.add(new Option(market.symbol, market.id));
-    }
-  }
-  getElement("mark").textContent = view.error ?? (view.mark ? `mark ${view.mark}, ${view.mode}` : "");
-  /** @param {string} side @param {string} tone */
-  const toRow = (side, tone) => (/** @type {any} */ level) => ({ cells: [side, level.price, level.quantity], tone });
-  renderTable(
-    "book",
-    ["Side", "Price", "Quantity"],
-    [...(view.asks ?? []).reverse().map(toRow("ask", "bad")), ...(view.bids ?? []).map(toRow("bid", "good"))],
-  );
-  renderTable(
+  renderRows(
     "trades",
-    ["Trade time", "Price", "Quantity"],
-    (view.trades ?? []).map((/** @type {any} */ trade) => ({
-      cells: [new Date(trade.timeMs).toLocaleTimeString("en-GB"), trade.price, trade.quantity],
-      tone: trade.side === "BUY" ? "good" : "bad",
+    trades.map(({ timeMs, price, quantity, side }) => ({
+      cells: [formatTime(timeMs), price, quantity],
+      className: side === "BUY" ? "good" : "bad",
     })),
   );
 }
 
-/** @param {() => string} getPath @param {(data: any) => void} render */
-async function pollForever(getPath, render) {
+/** @param {string} path */
+function getReply(path) {
+  const reply = replies.get(path);
+  return { body: reply?.body ?? {}, ageMs: performance.now() - (reply?.requestTimeMs ?? NaN) };
+}
+
+function renderPage() {
+  const { body, ageMs } = getReply("api/cluster");
+  const { status, registry, load, maxAgeMs } = body;
+  setText(getElement("exchange"), body.exchangeId);
+  if (status?.ageMs + ageMs < maxAgeMs) {
+    renderTrading(status.exchange);
+  } else {
+    const cause = ageMs >= maxAgeMs ? "The console's server does not answer" : "The console has no current data";
+    renderBanner(...BANNERS.UNKNOWN, `${cause}.${status ? ` Last update: ${formatAge(status.ageMs + ageMs)}.` : ""}`);
+  }
+  if (status) {
+    renderExchange(status.exchange);
+    renderServers(status.servers, status.exchange.clusters, ageMs);
+  }
+  if (registry) renderCheckpoints(registry.checkpoints);
+  if (load) renderLoad(load.samples);
+  for (const source of ["status", "registry", "load"]) renderAge(source, body[source]?.ageMs + ageMs, maxAgeMs);
+  const registryAgeMs = registry?.ageMs + ageMs;
+  setText(getElement("announcement-age"), registryAgeMs < maxAgeMs ? "" : `(${formatAge(registryAgeMs)})`);
+
+  for (const { id, symbol } of body.markets ?? []) {
+    const option = [...marketSelect.options].find((candidate) => candidate.value === String(id));
+    setText(option ?? marketSelect.appendChild(new Option("", id)), symbol);
+  }
+  const market = getReply(getMarketPath());
+  renderMarket(market.body);
+  renderAge("market", market.body.ageMs + market.ageMs, maxAgeMs);
+}
+
+/** @param {() => string} getPath returns an empty string if there is nothing to request */
+async function pollServer(getPath) {
   for (;;) {
-    try {
-      render(await (await fetch(getPath())).json());
-    } catch (error) {
-      getElement("problem").textContent = `No data from the console's server: ${error}`;
+    const [path, requestTimeMs] = [getPath(), performance.now()];
+    // After a failure the last reply stays, and its age reports the failure.
+    const body =
+      path &&
+      (await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
+        .then((response) => response.json())
+        .catch(() => null));
+    if (body) {
+      replies.set(path, { body, requestTimeMs });
+      renderPage();
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
 
-pollForever(
-  () => "api/cluster",
-  (cluster) => {
-    getElement("problem").textContent = [
-      cluster.leader ? "" : "No operator leads.",
-      cluster.registryError ?? "",
-      ...new Set(Object.values(cluster.servers).flatMap(({ status }) => status?.alarms ?? [])),
-    ].join(" ");
-    renderCluster(cluster);
-  },
-);
-pollForever(() => `api/markets/${/** @type {HTMLSelectElement} */ (getElement("market")).value || 1}`, renderMarket);
+marketSelect.addEventListener("change", renderPage);
+document.addEventListener("visibilitychange", renderPage);
+setInterval(renderPage, POLL_INTERVAL_MS);
+pollServer(() => "api/cluster");
+pollServer(getMarketPath);

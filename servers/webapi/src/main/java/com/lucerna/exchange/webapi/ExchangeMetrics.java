@@ -7,11 +7,17 @@ import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.PublicData;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Publishes the exchange's business totals, which the gateway reads as a client. */
 final class ExchangeMetrics {
+    private record MarketGauges(Gauge mode, Gauge isIndexStale) {}
+
+    private final Map<String, MarketGauges> gaugesBySymbol = new HashMap<>();
+    private final Metrics metrics;
     private final Gauge insuranceCash;
     private final Gauge withdrawnTotal;
     private final Gauge liquidationCount;
@@ -21,6 +27,7 @@ final class ExchangeMetrics {
     private final Gauge staleMarketCount;
 
     ExchangeMetrics(Metrics metrics) {
+        this.metrics = metrics;
         insuranceCash = metrics.createGauge("exchange_insurance_fund_units", "The insurance fund's cash");
         withdrawnTotal = metrics.createGauge("exchange_withdrawn_units", "All withdrawals debited, paid or not");
         liquidationCount = metrics.createGauge("exchange_liquidations", "Accounts liquidated since the genesis");
@@ -52,9 +59,32 @@ final class ExchangeMetrics {
                 .max()
                 .orElse(0));
         staleMarketCount.setValue(priced.stream()
-                .filter(market -> market.parameters().indexTimeoutMs() > 0
-                        && totals.timeMs() - market.indexTimeMs()
-                                > market.parameters().indexTimeoutMs())
+                .filter(market -> market.hasStaleIndex(totals.timeMs()))
                 .count());
+        publishMarkets(totals.timeMs(), markets);
+    }
+
+    private void publishMarkets(long timeMs, List<Market> markets) {
+        Map<String, MarketState> statesBySymbol = new HashMap<>();
+        for (Market market : markets) {
+            String symbol = market.state().parameters().symbol();
+            if (market.state().mode() != MarketMode.DELISTED) {
+                statesBySymbol.put(symbol, market.state());
+                gaugesBySymbol.computeIfAbsent(symbol, this::createMarketGauges);
+            }
+        }
+        gaugesBySymbol.forEach((symbol, gauges) -> {
+            MarketState state = statesBySymbol.get(symbol);
+            gauges.mode().setValue((state == null ? MarketMode.DELISTED : state.mode()).value());
+            gauges.isIndexStale().setValue(state != null && state.hasStaleIndex(timeMs) ? 1 : 0);
+        });
+    }
+
+    private MarketGauges createMarketGauges(String symbol) {
+        Metrics labeled = metrics.withLabel("market", symbol);
+        return new MarketGauges(
+                labeled.createGauge(
+                        "market_mode", "0 open, 1 post-only, 2 cancel-only, 3 halted, 4 settling, 5 delisted"),
+                labeled.createGauge("market_is_index_stale", "1 while the market is open and its index has timed out"));
     }
 }

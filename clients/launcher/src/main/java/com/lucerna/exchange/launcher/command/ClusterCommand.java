@@ -3,18 +3,22 @@ package com.lucerna.exchange.launcher.command;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
-import com.lucerna.exchange.launcher.ClusterReport;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import com.lucerna.exchange.launcher.status.ClusterReport;
+import com.lucerna.exchange.launcher.status.ExchangeStatus;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code lucerna cluster}. */
 @Command(
@@ -25,6 +29,7 @@ import picocli.CommandLine.Option;
             ClusterCommand.Status.class,
             ClusterCommand.RestartGateways.class,
             ClusterCommand.AddArchive.class,
+            ClusterCommand.WriteTargets.class,
             ClusterCommand.Down.class
         })
 public final class ClusterCommand implements Subcommand {
@@ -46,7 +51,10 @@ public final class ClusterCommand implements Subcommand {
         }
     }
 
-    @Command(name = "status", description = "Show every server. The exit code is 1 unless an operator leads.")
+    @Command(
+            name = "status",
+            description =
+                    "Show every server, the alarms and whether clients can trade. The exit code is 1 unless an operator leads.")
     static final class Status implements Callable<Integer> {
         @Mixin
         private final DeploymentOption deploymentOption = new DeploymentOption();
@@ -56,12 +64,18 @@ public final class ClusterCommand implements Subcommand {
 
         @Override
         public Integer call() {
-            var report = ClusterReport.collect(
-                    new LocalCluster(deploymentOption.loadDeployment(), true), StatusClient.COMMAND_TIMEOUT);
+            var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
+            var report = ClusterReport.collect(cluster, StatusClient.COMMAND_TIMEOUT);
+            var status = ExchangeStatus.readStatus(cluster.getDeployment(), report);
             if (isJson) {
-                System.out.println(report.toJson().toPrettyString());
+                ObjectNode conclusions = JsonMapper.shared().valueToTree(status);
+                System.out.println(report.toJson(cluster).setAll(conclusions).toPrettyString());
             } else {
                 report.print(System.out);
+                status.alarms()
+                        .forEach(alarm -> System.out.println("Alarm: " + alarm.source() + ": " + alarm.message()));
+                System.out.println("Trading: " + status.trading().state() + ". "
+                        + status.trading().reason());
             }
             return report.findLeader().isPresent() ? 0 : 1;
         }
@@ -104,6 +118,19 @@ public final class ClusterCommand implements Subcommand {
             publicKeys.publishBundles(deployment);
             System.out.println("Created " + deployment.getArchiveFile(archiveId)
                     + ". Operators and gateways read it when they start.");
+        }
+    }
+
+    @Command(
+            name = "write-targets",
+            description = "Write the list of servers for Prometheus again, after an address has changed.")
+    static final class WriteTargets implements Runnable {
+        @Mixin
+        private final DeploymentOption deploymentOption = new DeploymentOption();
+
+        @Override
+        public void run() {
+            System.out.println("Wrote " + ScrapeTargets.writeFile(deploymentOption.loadDeployment()));
         }
     }
 

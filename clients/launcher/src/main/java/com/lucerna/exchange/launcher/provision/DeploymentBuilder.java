@@ -19,6 +19,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.ScrapeTargets;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
@@ -98,6 +99,7 @@ public final class DeploymentBuilder {
         IntStream.range(0, archives.size()).forEach(id -> deployment.saveArchive(id, archives.get(id)));
         deployment.saveCluster(cluster);
         deployment.saveExchange();
+        ScrapeTargets.writeFile(deployment);
         return deployment;
     }
 
@@ -117,6 +119,7 @@ public final class DeploymentBuilder {
                 deployment.loadCluster(sourceGeneration).electionTimeoutMs());
         builder.provisionNodes(deployment);
         deployment.saveCluster(cluster);
+        ScrapeTargets.writeFile(deployment);
         return cluster;
     }
 
@@ -132,6 +135,7 @@ public final class DeploymentBuilder {
         ArchiveConfig archive = builder.planArchive(archiveId, host);
         builder.provisionNodes(deployment);
         deployment.saveArchive(archiveId, archive);
+        ScrapeTargets.writeFile(deployment);
         return archiveId;
     }
 
@@ -141,6 +145,7 @@ public final class DeploymentBuilder {
         MirrorConfig mirror = builder.planMirror(host);
         builder.provisionNodes(deployment);
         TomlFiles.write(MirrorConfig.getFile(deployment), mirror);
+        ScrapeTargets.writeFile(deployment);
     }
 
     /** Certifies the new TLS keys of existing servers, and revokes their earlier certificates. */

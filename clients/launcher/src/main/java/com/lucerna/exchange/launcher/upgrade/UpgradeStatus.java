@@ -54,7 +54,8 @@ public record UpgradeStatus(
     }
 
     /** Derives the status from the reports of the operators that answered. */
-    static UpgradeStatus fromReports(ClusterConfig candidate, List<OperatorReport> blue, List<OperatorReport> green) {
+    public static UpgradeStatus fromReports(
+            ClusterConfig candidate, List<OperatorReport> blue, List<OperatorReport> green) {
         Optional<OperatorReport> blueLeader = selectLeader(blue);
         Optional<OperatorReport> greenLeader = selectLeader(green);
         Optional<OperatorReport.Handoff> handoff = blueLeader
@@ -99,10 +100,7 @@ public record UpgradeStatus(
         if (phase == HandoffPhase.COMMITTED || green.stream().anyMatch(OperatorReport::isActiveCluster)) {
             boolean isComplete =
                     blue.stream().anyMatch(report -> report.handoff().canShutDown())
-                            || green.stream()
-                                    .anyMatch(report -> report.isActiveCluster()
-                                            && report.snapshots().registeredEpoch()
-                                                    >= report.handoff().handoffEpoch());
+                            || green.stream().anyMatch(UpgradeStatus::hasRegisteredCheckpoint);
             return isComplete ? Stage.COMPLETE : Stage.HANDED_OFF;
         }
         if (phase.isPending()) {
@@ -127,6 +125,14 @@ public record UpgradeStatus(
             return Stage.AWAITING_GATEWAYS;
         }
         return phase == HandoffPhase.ABORTED ? Stage.ABORTED : Stage.READY;
+    }
+
+    /** The announcement of a further cluster replaces the operator's own handoff, and requires such a checkpoint. */
+    private static boolean hasRegisteredCheckpoint(OperatorReport report) {
+        return report.isActiveCluster()
+                && (report.handoff().generation() > report.generation()
+                        || report.snapshots().registeredEpoch()
+                                >= report.handoff().handoffEpoch());
     }
 
     private static Optional<OperatorReport> selectLeader(List<OperatorReport> reports) {
@@ -168,7 +174,7 @@ public record UpgradeStatus(
                                 catchUpEstimateS < 0 ? "unknown" : catchUpEstimateS);
             case AWAITING_DIGEST -> " (ready soon after the present epoch ends)";
             case AWAITING_GATEWAYS -> " (gateways cannot reach the order ports of the new cluster)";
-            case ANNOUNCED, HANDED_OFF, COMPLETE -> " handoffEpoch=" + handoffEpoch;
+            case ANNOUNCED, HANDED_OFF, COMPLETE -> handoffEpoch == 0 ? "" : " handoffEpoch=" + handoffEpoch;
             case LOADING, DIVERGED, READY, ABORTED -> "";
         };
         return "generation %d -> %d: %s epoch=%d%s %s"
