@@ -129,14 +129,18 @@ final class RegistryClusterDirectory implements ClusterDirectory {
         return registeredClusters.isEmpty() ? 0 : registeredClusters.getFirst().generation();
     }
 
-    /** A cluster file overrides a confirmed cluster's addresses, so that an operator can move to another host. */
+    /**
+     * A cluster file overrides a confirmed cluster's addresses, so that an operator can move to another host. An aborted
+     * cluster that has a file stays, because it must reach the gateways before it is announced again.
+     */
     private void publishEndpoints() {
         var candidates = new TreeMap<>(configuredClusters);
         for (Cluster cluster : registeredClusters) {
             switch (cluster.state()) {
                 case CONFIRMED -> candidates.putIfAbsent(cluster.generation(), cluster);
                 case PENDING -> candidates.put(cluster.generation(), cluster);
-                case ABORTED -> candidates.remove(cluster.generation());
+                case ABORTED ->
+                    candidates.compute(cluster.generation(), (generation, _) -> configuredClusters.get(generation));
             }
         }
         endpoints = candidates.tailMap(getMinGeneration()).values().stream()

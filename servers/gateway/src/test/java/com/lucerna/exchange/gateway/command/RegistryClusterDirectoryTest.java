@@ -94,6 +94,16 @@ class RegistryClusterDirectoryTest {
     }
 
     @Test
+    void keepsAnAbortedClusterThatHasAFile() {
+        deployment.saveCluster(createCluster(2));
+        var history = new ClusterHistory(
+                List.of(createRecord(1, ClusterRecord.State.CONFIRMED), createRecord(2, ClusterRecord.State.ABORTED)));
+        var clusters = new RegistryClusterDirectory(deployment, directory, () -> history);
+        clusters.refresh();
+        assertThat(listGenerations(clusters)).containsExactly(1, 2);
+    }
+
+    @Test
     void keepsTheHighestWatermarkAndSurvivesADamagedFile() throws IOException {
         var store = new FileWatermarkStore(directory);
         store.save(new Watermark(2, 1, 5, 50));
