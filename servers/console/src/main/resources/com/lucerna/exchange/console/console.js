@@ -14,7 +14,6 @@ const BANNERS = {
 /** @type {Record<string, string>} */
 const STATE_CLASSES = {
   LEADER: "good",
-  ACTIVE: "good",
   LOADING: "warning",
   RECOVERING: "warning",
   ABORTED: "warning",
@@ -28,6 +27,7 @@ const getMarketPath = () => marketSelect.value && `api/markets/${marketSelect.va
 /** The last reply by path. Its time is the request's, so a delayed reply is not taken as fresh.
  * @type {Map<string, {body: any, requestTimeMs: number}>} */
 const replies = new Map();
+let renderedSampleTimeMs = 0;
 
 /** @param {number | null | undefined} value */
 const formatCount = (value) => (value == null ? "" : Math.round(value).toLocaleString("en-US"));
@@ -68,6 +68,8 @@ function renderTrading({ trading, alarms }) {
 
 /** @param {any[]} samples */
 function renderLoad(samples) {
+  if (samples.at(-1).timeMs === renderedSampleTimeMs) return;
+  renderedSampleTimeMs = samples.at(-1).timeMs;
   const { resultsPerSecond, p50Ms, p99Ms } = samples.at(-1);
   setText(getElement("rate"), formatCount(resultsPerSecond) || "unknown");
   setText(getElement("p99"), p99Ms == null ? "p99: none" : `p99 ≤ ${p99Ms.toFixed(2)}`);
@@ -132,7 +134,7 @@ function renderExchange({ clusters, alarms }) {
     "clusters",
     clusters.map(({ generation, role, upgrade, announcements }) => ({
       key: generation,
-      className: STATE_CLASSES[upgrade?.stage] ?? STATE_CLASSES[role],
+      className: STATE_CLASSES[upgrade?.stage],
       cells: [
         generation,
         role,

@@ -77,6 +77,14 @@ final class OutageRunbookTest extends RunbookFixture {
     @Test
     void alertRulesNameExistingMetricsAndRunbooks() throws IOException {
         exchange.start();
+        Waits.waitUntil(
+                "a gateway has read the markets",
+                TestExchange.TIMEOUT,
+                () -> cluster.getStatusClient()
+                        .requestMetrics(Node.ofGateway(0))
+                        .join()
+                        .orElse("")
+                        .contains("lucerna_market_is_index_stale"));
         String metrics = cluster.listNodes().stream()
                 .map(node -> Waits.waitForValue(
                         "the metrics of " + node.getName(),

@@ -1,0 +1,85 @@
+package com.lucerna.exchange.launcher.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.status.TradingStatus.State;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The states that the console's browser tests do not stage. The reports have the fields of release 0.1.0. */
+class ExchangeStatusTest {
+    private final Map<Node, JsonNode> statuses = new HashMap<>();
+
+    private static ClusterConfig createCluster(int generation) {
+        var operator = new ClusterConfig.OperatorConfig("127.0.0.1", 1, 2, 3, 4, 5, "00".repeat(32));
+        return new ClusterConfig(1, generation, generation - 1, 2, 100, Collections.nCopies(3, operator));
+    }
+
+    private ObjectNode addOperator(String role) {
+        var status = (ObjectNode) JsonMapper.shared().readTree("""
+                {"generation": 1, "admission": "ALL", "alarms": [], "log": {"leaderId": 1, "recovery": "RECOVERED"},
+                 "execution": {"isLoaded": true, "timeMs": 1000}, "handoff": {"generation": 2, "phase": "ANNOUNCED"}}
+                """);
+        statuses.put(Node.ofOperator(1, 0), status);
+        return status.put("role", role).put("isActiveCluster", !role.equals("RETIRED"));
+    }
+
+    private void addGateway(boolean isReady) {
+        statuses.put(Node.ofGateway(0), JsonMapper.shared().createObjectNode().put("ready", isReady));
+    }
+
+    private TradingStatus getTradingStatus() {
+        List<Node> nodes = Stream.concat(
+                        IntStream.range(0, 6).mapToObj(index -> Node.ofOperator(1 + index / 3, index % 3)),
+                        Stream.of(Node.ofGateway(0)))
+                .toList();
+        var report = new ClusterReport(List.of(createCluster(1), createCluster(2)), nodes, statuses);
+        return ExchangeStatus.fromReports(report, List.of(), null).trading();
+    }
+
+    @Test
+    void reportsUnknownIfThisHostLacksData() {
+        assertThat(getTradingStatus().state()).isEqualTo(State.UNKNOWN);
+        addGateway(true);
+        addOperator("FOLLOWER");
+        assertThat(getTradingStatus().state()).isEqualTo(State.UNKNOWN);
+        addOperator("LEADER");
+        assertThat(getTradingStatus())
+                .isEqualTo(new TradingStatus(
+                        State.UNKNOWN, "operator-1-0 accepts requests, but this host cannot read the markets."));
+    }
+
+    @Test
+    void reportsTheAdmissionOfTheLeader() {
+        addGateway(true);
+        addOperator("LEADER").put("admission", "RISK_REDUCING_ONLY");
+        assertThat(getTradingStatus().state()).isEqualTo(State.RESTRICTED);
+        addOperator("LEADER").put("admission", "NONE");
+        assertThat(getTradingStatus().state()).isEqualTo(State.STOPPED);
+    }
+
+    @Test
+    void reportsGatewaysThatCannotReachTheLeader() {
+        addGateway(false);
+        addOperator("LEADER");
+        assertThat(getTradingStatus()).isEqualTo(new TradingStatus(State.STOPPED, "No gateway is ready for clients."));
+    }
+
+    @Test
+    void namesTheNewClusterIfItFailsAfterTheHandoff() {
+        addGateway(false);
+        addOperator("RETIRED");
+        assertThat(getTradingStatus())
+                .isEqualTo(new TradingStatus(State.STOPPED, "Cluster 2 has no majority: 0 of 3 operators can vote."));
+    }
+}
