@@ -11,6 +11,7 @@ const PRICES = { BTCUSDT: 100, ETHUSDT: 20 };
 const DISTANT_EPOCH = 100_000;
 const deployment = new Deployment(createTemporaryDirectory());
 const servers = new Servers(deployment);
+process.env.LUCERNA_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
 const problems = [];
 let browser, page, url, maker, taker, unfinishedScenario;
 
@@ -18,7 +19,7 @@ const expectText = (selector, pattern) => waitForText(page, selector, pattern);
 const expectRow = (table, key, pattern) => expectText(`#${table} [data-key="${key}"]`, pattern);
 const expectRunning = () => expectText("#headline", /^Trading is running/);
 const listOperators = (generation) => [0, 1, 2].map((id) => `operator-${generation}-${id}`);
-const startServers = (names, mainClass) => Promise.all(names.map((name) => servers.startServer(name, mainClass)));
+const startServers = (names, options) => Promise.all(names.map((name) => servers.startServer(name, options)));
 const readCommandStatus = () => deployment.run("cluster", "status").catch((error) => error.stdout);
 const createCluster = () => deployment.run("upgrade", "start", "--hosts", "127.0.0.1,127.0.0.1,127.0.0.1");
 const waitForLeader = () =>
@@ -75,7 +76,7 @@ describe("the console", () => {
     [maker, taker] = await Promise.all([createTrader(), createTrader(), listMarkets()]);
     await Promise.all(
       Object.entries(PRICES).map(([symbol, price]) =>
-        deployment.run("order", "place", symbol, "sell", 50, price, "--key", maker.key),
+        deployment.run("order", "place", symbol, "sell", 500, price, "--key", maker.key),
       ),
     );
   });
@@ -233,7 +234,8 @@ describe("the console", () => {
     const expectClusters = (newest) =>
       expectText("#clusters", new RegExp(`^3 STANDBY ${newest} 2 ACTIVE COMPLETE .*confirmed 1 RETIRED$`));
     await createCluster();
-    await startServers(listOperators(3));
+    // This cluster diverges only at the next scenario's first fill.
+    await startServers(listOperators(3), { isDivergent: true });
     await expectClusters("READY");
     await deployment.run("upgrade", "announce", "--force", "--epoch", DISTANT_EPOCH);
     await expectClusters(`ANNOUNCED epoch ${DISTANT_EPOCH}: pending`);
@@ -243,14 +245,16 @@ describe("the console", () => {
   });
 
   addScenario("reports a diverged cluster", async () => {
-    await servers.killProcesses(...listOperators(3));
-    await deployment.run("upgrade", "retire", "--generation", 3);
-    await createCluster();
-    await startServers(listOperators(4), "com.lucerna.exchange.launcher.upgrade.DivergentOperator");
-    await expectRow("clusters", 4, /AWAITING_DIGEST|READY/);
-    await executeTrade("BTCUSDT");
-    await expectText("#clusters .bad", /^4 STANDBY DIVERGED This operator diverged/);
-    await expectText("#alarms .warning", /\(standby cluster 4\) This operator diverged/);
+    // The cluster recovers from a later checkpoint unless the fills continue.
+    let isWaiting = true;
+    const executeTrades = async () => {
+      while (isWaiting) await executeTrade("BTCUSDT");
+    };
+    await Promise.all([
+      expectText("#clusters .bad", /^3 STANDBY DIVERGED .* This operator diverged/).finally(() => (isWaiting = false)),
+      executeTrades(),
+    ]);
+    await expectText("#alarms .warning", /\(standby cluster 3\) This operator diverged/);
     await expectRunning();
     await saveScreenshot(page, "diverged");
   });

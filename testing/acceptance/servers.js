@@ -17,6 +17,7 @@ const JVM_OPTIONS = [
   "-Dlucerna.cpu.placement=false",
   `--class-path=${join(ROOT, "clients/cli/target/lucerna.jar")}`,
 ];
+const DIVERGENT_CLASS = "com.lucerna.exchange.launcher.upgrade.DivergentOperator";
 const JAVA_HOME = (
   await runProgram("bash", ["-c", 'source bin/java-home.sh; echo "$JAVA_HOME"'], { cwd: ROOT })
 ).stdout.trim();
@@ -45,11 +46,18 @@ export class Servers {
     return entry;
   }
 
-  async startServer(name, mainClass) {
+  /** Starts a server. An operator that `isDivergent` computes a wrong fee for every fill. */
+  async startServer(name, { isDivergent = false } = {}) {
     const [kind, ...ids] = name.split("-");
     if (kind === "operator") {
       const options = [`-Dlucerna.redirect.ports=${await this.#startRelays(name, ids[0])}`];
-      this.#startProcess(name, [kind, "--generation", ids[0], "--id", ids[1]], options, mainClass);
+      if (isDivergent) options.push("-Dlucerna.test.divergentFillInterval=1");
+      this.#startProcess(
+        name,
+        [kind, "--generation", ids[0], "--id", ids[1]],
+        options,
+        isDivergent ? DIVERGENT_CLASS : undefined,
+      );
     } else {
       this.#startProcess(name, kind === "registry" ? [name] : [kind, "--id", ids[0]]);
     }

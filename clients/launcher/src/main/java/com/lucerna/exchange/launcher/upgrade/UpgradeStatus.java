@@ -67,7 +67,7 @@ public record UpgradeStatus(
         long liveRate = getRate(blueLeader);
         String divergence = green.stream()
                 .filter(report -> report.execution().divergenceCount() > 0)
-                .flatMap(report -> report.alarms().stream())
+                .map(report -> String.join(" ", report.alarms()))
                 .findFirst()
                 .orElse("");
         HandoffPhase phase = handoff.map(OperatorReport.Handoff::phase).orElse(HandoffPhase.NONE);
@@ -120,7 +120,7 @@ public record UpgradeStatus(
         if (!progress.hasReproducedDigest()) {
             return Stage.AWAITING_DIGEST;
         }
-        // Gateways disconnect from an aborted cluster until it is announced again.
+        // Gateways of release 0.1.0 disconnect from an aborted cluster until it is announced again.
         if (progress.missingShardCount() > 0 && phase != HandoffPhase.ABORTED) {
             return Stage.AWAITING_GATEWAYS;
         }
