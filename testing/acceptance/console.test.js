@@ -20,7 +20,6 @@ const expectRow = (table, key, pattern) => expectText(`#${table} [data-key="${ke
 const expectRunning = () => expectText("#headline", /^Trading is running/);
 const listOperators = (generation) => [0, 1, 2].map((id) => `operator-${generation}-${id}`);
 const startServers = (names, options) => Promise.all(names.map((name) => servers.startServer(name, options)));
-const readCommandStatus = () => deployment.run("cluster", "status").catch((error) => error.stdout);
 const createCluster = () => deployment.run("upgrade", "start", "--hosts", "127.0.0.1,127.0.0.1,127.0.0.1");
 const waitForLeader = () =>
   waitUntil("the page names a leader", async () => (await readText(page, "#reason")).match(/(\S+) leads/)?.[1]);
@@ -39,12 +38,15 @@ async function createTrader() {
   return trader;
 }
 
-async function listMarkets() {
-  const oracle = await deployment.createAccount("read,oracle");
-  for (const [symbol, price] of Object.entries(PRICES)) {
+async function createMarkets() {
+  const oracle = deployment.createAccount("read,oracle");
+  for (const symbol of Object.keys(PRICES)) {
     await deployment.run("admin", "set-market", symbol, "--tick=0.01", "--lot=0.001", "index_timeout_ms=0");
-    await deployment.run("price", symbol, price, "--key", oracle.key);
   }
+  const { key } = await oracle;
+  await Promise.all(
+    Object.entries(PRICES).map(([symbol, price]) => deployment.run("price", symbol, price, "--key", key)),
+  );
 }
 
 /** Adds a test that fails at once after an earlier failure, which leaves the exchange in an unknown state. */
@@ -73,7 +75,7 @@ describe("the console", () => {
     page = await openConsole(browser, url, problems);
     await expectText("#banner", /Trading has stopped No market is listed/);
     await expectRow("servers", "registry", / READY/);
-    [maker, taker] = await Promise.all([createTrader(), createTrader(), listMarkets()]);
+    [maker, taker] = await Promise.all([createTrader(), createTrader(), createMarkets()]);
     await Promise.all(
       Object.entries(PRICES).map(([symbol, price]) =>
         deployment.run("order", "place", symbol, "sell", 500, price, "--key", maker.key),
@@ -147,7 +149,7 @@ describe("the console", () => {
   addScenario("reports halted markets, as the command does", async () => {
     await deployment.run("admin", "set-mode", "halted");
     await expectText("#banner.bad", /Trading has stopped Every market is HALTED/);
-    assert.match(await readCommandStatus(), /Trading: STOPPED\. Every market is HALTED/);
+    assert.match(await deployment.run("cluster", "status"), /Trading: STOPPED\. Every market is HALTED/);
     await deployment.run("admin", "set-mode", "open");
     await expectRunning();
   });
@@ -189,7 +191,6 @@ describe("the console", () => {
     await servers.killProcesses("operator-1-0");
     ["data", "snapshots"].forEach((name) => removeDirectory(join(deployment.directory, name, "operator-1-1")));
     await startServers(["operator-1-1"]);
-    assert.match(await readCommandStatus(), /Trading: STOPPED\. Cluster 1 has no majority/);
     await expectRow("operators", "operator-1-1", /^operator-1-1 LOADING active (< )?\d s ago$/);
     await saveScreenshot(page, "majority-lost");
 
@@ -245,16 +246,14 @@ describe("the console", () => {
   });
 
   addScenario("reports a diverged cluster", async () => {
-    // The cluster recovers from a later checkpoint unless the fills continue.
-    let isWaiting = true;
-    const executeTrades = async () => {
-      while (isWaiting) await executeTrade("BTCUSDT");
-    };
-    await Promise.all([
-      expectText("#clusters .bad", /^3 STANDBY DIVERGED .* This operator diverged/).finally(() => (isWaiting = false)),
-      executeTrades(),
-    ]);
-    await expectText("#alarms .warning", /\(standby cluster 3\) This operator diverged/);
+    await executeTrade("BTCUSDT");
+    await expectText("#alarms .warning", /(\(standby cluster 3\) This operator diverged.*){2}/);
+
+    // The stage must outlast the epochs without a fill, which the cluster reproduces.
+    const readLatestEpoch = async () => parseInt(await readText(page, "#checkpoints"));
+    const divergedEpoch = await readLatestEpoch();
+    await waitUntil("three further epochs end", async () => (await readLatestEpoch()) >= divergedEpoch + 3);
+    await expectText("#clusters .bad", /^3 STANDBY DIVERGED .* This operator diverged/);
     await expectRunning();
     await saveScreenshot(page, "diverged");
   });

@@ -15,9 +15,9 @@ const JVM_OPTIONS = [
   "-Xmx1g",
   "-XX:MaxDirectMemorySize=16g",
   "-Dlucerna.cpu.placement=false",
-  `--class-path=${join(ROOT, "clients/cli/target/lucerna.jar")}`,
+  `--class-path=${join(ROOT, "clients/cli/target/lucerna.jar")}:${join(ROOT, "testing/tools/target/lucerna-tools.jar")}`,
 ];
-const DIVERGENT_CLASS = "com.lucerna.exchange.launcher.upgrade.DivergentOperator";
+const DIVERGENT_CLASS = "com.lucerna.exchange.faults.DivergentOperator";
 const JAVA_HOME = (
   await runProgram("bash", ["-c", 'source bin/java-home.sh; echo "$JAVA_HOME"'], { cwd: ROOT })
 ).stdout.trim();

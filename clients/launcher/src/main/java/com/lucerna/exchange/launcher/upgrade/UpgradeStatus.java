@@ -71,7 +71,8 @@ public record UpgradeStatus(
                 .findFirst()
                 .orElse("");
         HandoffPhase phase = handoff.map(OperatorReport.Handoff::phase).orElse(HandoffPhase.NONE);
-        Stage stage = getStage(phase, blue, green, greenLeader, !divergence.isEmpty());
+        Stage stage =
+                getStage(phase, blue, green, greenLeader, candidate.operators().size());
         return new UpgradeStatus(
                 candidate.sourceGeneration(),
                 candidate.generation(),
@@ -96,7 +97,7 @@ public record UpgradeStatus(
             List<OperatorReport> blue,
             List<OperatorReport> green,
             Optional<OperatorReport> greenLeader,
-            boolean hasDiverged) {
+            int operatorCount) {
         if (phase == HandoffPhase.COMMITTED || green.stream().anyMatch(OperatorReport::isActiveCluster)) {
             boolean isComplete =
                     blue.stream().anyMatch(report -> report.handoff().canShutDown())
@@ -108,7 +109,12 @@ public record UpgradeStatus(
         }
         OperatorReport.Handoff progress =
                 greenLeader.map(OperatorReport::handoff).orElse(null);
-        if (hasDiverged && (progress == null || !progress.hasReproducedDigest())) {
+        long divergedCount = green.stream()
+                .filter(report -> report.execution().divergenceCount() > 0)
+                .count();
+        // If a majority has diverged, the build is at fault, even if it later reproduces an epoch with other inputs.
+        if (divergedCount > operatorCount / 2
+                || (divergedCount > 0 && (progress == null || !progress.hasReproducedDigest()))) {
             return Stage.DIVERGED;
         }
         if (progress == null || progress.importLagMs() < 0) {
