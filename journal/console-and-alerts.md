@@ -25,6 +25,8 @@ The alternatives were rejected by reasoning, not measured.
 
 - After an abort the stage stayed `AWAITING_GATEWAYS` for the whole 120 s wait. Gateways dropped an aborted cluster,
   while a second announcement requires that it reaches them. They now keep a cluster that has a file.
+- A cluster whose three operators had all diverged was ready for an announcement again after one epoch without a fill.
+  It now stays `DIVERGED` once a majority has diverged.
 - Wrong guess: an operator with an empty disk and no leader stays loading. It fetches a snapshot from any peer, so the
   test stops all its peers.
 - conda-forge's `prometheus` has no `promtool`. CI unpacks Debian's package, which starts no service.

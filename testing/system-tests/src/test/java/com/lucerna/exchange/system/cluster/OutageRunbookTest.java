@@ -8,8 +8,10 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.example.MarketMaker;
+import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.io.IOException;
@@ -76,6 +78,7 @@ final class OutageRunbookTest extends RunbookFixture {
 
     @Test
     void alertRulesNameExistingMetricsAndRunbooks() throws IOException {
+        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
         exchange.start();
         Waits.waitUntil(
                 "a gateway has read the markets",
