@@ -47,6 +47,9 @@ final class ReadService {
     private static final int MAX_QUERY_BYTES = 256;
     private static final int MAX_READS_PER_CONNECTION = 1_024;
     private static final int MAX_READS_PER_SHARD = 32_768;
+    /** Admitted even when the waiting reads of other accounts have reached the shard's limit. */
+    private static final int RESERVED_READS_PER_CONNECTION = 8;
+
     private static final long READ_TIMEOUT_NS = SECONDS.toNanos(5);
     private static final int MAX_LEADER_PAGE_SIZE = 64;
     private static final long AWAITING_LEADER = -1;
@@ -122,7 +125,8 @@ final class ReadService {
         } else if (parts.admission().isMajorityLost()) {
             sendRefusal(client, read.readId(), parts.admission().getNoLeaderReason());
         } else if (client.pendingReadCount >= MAX_READS_PER_CONNECTION
-                || readsByQueryId.size() >= MAX_READS_PER_SHARD) {
+                || (readsByQueryId.size() >= MAX_READS_PER_SHARD
+                        && client.pendingReadCount >= RESERVED_READS_PER_CONNECTION)) {
             sendRefusal(client, read.readId(), RefusalReason.OVERLOADED);
         } else if (client.getBudget().reads().tryAcquire(tokenCount, parts.getTimeNs()) > 0) {
             sendRefusal(client, read.readId(), RefusalReason.RATE_LIMITED);

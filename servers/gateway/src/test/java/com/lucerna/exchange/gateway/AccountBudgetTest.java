@@ -6,6 +6,7 @@ import static com.lucerna.exchange.gateway.TestMessages.REDUCE_ONLY_ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.SubscribeEncoder;
@@ -113,5 +114,18 @@ class AccountBudgetTest {
 
         heavy.sendRequests(21, REDUCE_ONLY_ORDER, CANCEL);
         assertThat(heavy.takeReceived()).containsExactly("refused 21 RATE_LIMITED retry=9241");
+    }
+
+    @Test
+    void waitingReadsOfOtherAccountsRefuseNoSmallReader() {
+        for (int accountId = 3; accountId < 36; accountId++) {
+            TestClient client = logIn(accountId);
+            for (int count = 0; count < 1_000; count++) {
+                client.sendRead(PAGE_QUERY);
+            }
+        }
+        light.sendRead(encode(new AccountQueryEncoder(), _ -> {}));
+        fixture.leader.answerQueries();
+        assertThat(light.takeReceived()).singleElement().asString().startsWith("read at");
     }
 }
