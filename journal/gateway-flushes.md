@@ -40,3 +40,9 @@ The first version closed its feed links and then opened new ones, and could move
 cluster first. One loaded run showed a feed p99 of 1,048 ms. Links to the new cluster are now opened ahead of time, and
 a source is left only once the next is connected. At 10,000 messages/s the feed p99 of the handoff phase
 was 66 ms before; at 4,000/s it was 8 ms after (one loaded run each). The 1,048 ms run, at 200,000/s, was not repeated.
+
+## One queue
+No clean measurement ever supported the two tiers of delays, so they are gone. Events now share one queue, which is flushed
+when no answer waits or after 2 ms. [Blocks](market-data-tier.md) provide the coalescing. This change was not timed by
+itself. The 64 KiB limit on each read of a feed link went too: with long duty cycles it capped a shard's feed below the
+rate of a crash, which can explain why operators closed such links.
