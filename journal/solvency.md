@@ -42,6 +42,15 @@ be liquidated. The mark is frozen instead. In a stale market, refusing all new e
 after each outage, so it only takes away leverage. That holds for new exposure in every market, because a trade at a bad price
 elsewhere would otherwise do what the withdrawal may not.
 
+A review found that reducing fills still did so. An account with 10,500 and a stale position of 10,000 bought in a live market and
+sold to a colluder at the band's edge, which moved 5,000 out while it could withdraw 500.
+
+| Option | Verdict |
+| --- | --- |
+| Require full collateral after a reducing fill too | A leveraged account could close nothing while one market is stale |
+| Keep the ratio of equity to collateral | At 50x it allows a loss of 0.02% of a live position, which is less than the taker fee |
+| Without full collateral, lose at most the maintenance margin that the fill frees; add that margin to the collateral | Chosen. A round trip cannot go below the stale notional. Positions opened earlier can still pass on their maintenance margin, once |
+
 ## Cost
 
 `benchmark stress` liquidates 20,000 accounts in the same 945 batches as before. In four pairs of runs at a load average of 70 to

@@ -164,6 +164,37 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void collateralOfAStalePositionCannotLeaveThroughAPartialClose() {
+        listSecondMarket();
+        createTrader(A, 3000);
+        createAmpleTraders(B);
+        executeTrade(2, A, B, 100, 100);
+        driver.advanceTimeWithoutOutage(5001);
+
+        assertThat(sellToColluder(2, 50, 50)).isZero();
+        assertThat(sellToColluder(2, 50, 94.99)).isZero();
+        assertThat(sellToColluder(2, 50, 95)).isEqualTo(50);
+    }
+
+    @Test
+    void collateralOfAStalePositionCannotLeaveThroughARoundTripInALiveMarket() {
+        listSecondMarket();
+        createTrader(A, 10_500);
+        createAmpleTraders(B);
+        executeTrade(2, A, B, 100, 100);
+        driver.advanceTimeWithoutOutage(5001);
+        executeTrade(A, B, 100, 100);
+
+        assertThat(sellToColluder(1, 100, 50)).isZero();
+        assertThat(withdrawCash(A, 0.01)).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+        assertThat(sellToColluder(1, 100, 95)).isEqualTo(100);
+
+        placeOrder(B, Side.SELL, 1, 100);
+        assertThat(placeOrder(A, Side.BUY, 1, 100).filledLots()).isZero();
+        assertThat(getCash(A)).isEqualTo(convertToCash(10_000));
+    }
+
+    @Test
     void markOfAHaltedMarketMovesOnlyWhenItReopens() {
         createTrader(A, 1000);
         createTrader(B, 1000);
@@ -230,6 +261,13 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         second.indexTimeoutMs = 5000;
         driver.administerExchange(second.encodeCommand());
         reportPrice(2, 100);
+    }
+
+    /** Returns the lots that A sells into a new bid of B. */
+    private long sellToColluder(int marketId, long lots, double price) {
+        placeOrder(B, Side.BUY, lots, price, order -> order.marketId = marketId);
+        return placeOrder(A, Side.SELL, lots, price, order -> order.marketId = marketId)
+                .filledLots();
     }
 
     private ResultCode withdrawCash(int accountId, double amount) {

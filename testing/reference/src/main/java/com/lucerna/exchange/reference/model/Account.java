@@ -108,8 +108,10 @@ final class Account {
         return Arithmetic.sumExact(cash, -computeOwedFunding(), unrealizedPnl);
     }
 
-    long computeNonLiveNotional(long nowMs) {
-        return sumOverPositions(position -> position.market.isLive(nowMs) ? 0 : position.computeNotional());
+    long computeCollateral(long nowMs) {
+        return sumOverPositions(position -> position.market.isLive(nowMs)
+                ? position.market.computeMargin(position.computeNotional()) / 2
+                : position.computeNotional());
     }
 
     private long sumOverPositions(ToLongFunction<Position> term) {

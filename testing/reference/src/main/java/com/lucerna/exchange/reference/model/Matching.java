@@ -233,21 +233,20 @@ final class Matching {
         Account filled = account.simulateFill(market, order.side, priceTicks, lots, fee);
         long equity = filled.computeEquity();
         long maintenanceMargin = filled.computeMaintenanceMargin();
+        boolean hasCollateral = !state.hasRules(RulesVersion.V3) || equity >= filled.computeCollateral(state.nowMs);
         if (lots <= account.getPosition(market).getReducibleLots(order.side)) {
             long previousMargin = account.computeMaintenanceMargin();
             boolean keepsMarginRatio = multiply(equity, previousMargin)
                             .compareTo(multiply(Math.min(account.computeEquity(), previousMargin), maintenanceMargin))
                     >= 0;
             return equity >= 0
+                    && (hasCollateral || account.computeEquity() - equity <= previousMargin - maintenanceMargin)
                     && (keepsMarginRatio || !state.hasRules(RulesVersion.V3))
                     && equity - maintenanceMargin
                             >= Math.min(0, account.computeEquity() - account.computeMaintenanceMargin());
         }
-        if (state.hasRules(RulesVersion.V3) && equity < filled.computeNonLiveNotional(state.nowMs)) {
-
-            return false;
-        }
-        return Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
+        return hasCollateral
+                && Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
                 && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;
     }
 

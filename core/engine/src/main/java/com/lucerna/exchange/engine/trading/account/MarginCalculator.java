@@ -178,8 +178,7 @@ public final class MarginCalculator {
         int markTicks = market.getMarkTicks();
         long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account) + pendingEquity + equityChange;
-        boolean needsFullCollateral =
-                !isReducing && !markets.areAllLive(state.getNowMs()) && state.hasRules(RulesVersion.V3);
+        boolean needsFullCollateral = !markets.areAllLive(state.getNowMs()) && state.hasRules(RulesVersion.V3);
         if (!needsFullCollateral
                 && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
                 && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
@@ -191,13 +190,16 @@ public final class MarginCalculator {
         long newEquity = oldEquity + equityChange;
         long oldMargin = otherMargin + market.computeMaintenanceMargin(oldLots, markTicks);
         long newMargin = otherMargin + newPositionMargin;
+        if (needsFullCollateral
+                && (!isReducing || equityChange < newMargin - oldMargin)
+                && newEquity
+                        < computeCollateral(account)
+                                - computeCollateral(market, storedLots)
+                                + computeCollateral(market, newLots)) {
+            return false;
+        }
         if (isReducing) {
             return newEquity >= 0 && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
-        }
-        long addedNonLiveLots = market.isLive(state.getNowMs()) ? 0 : Math.abs(newLots) - Math.abs(storedLots);
-        if (needsFullCollateral
-                && newEquity < computeNonLiveNotional(account) + market.getNotional(addedNonLiveLots, markTicks)) {
-            return false;
         }
         return 2 * newMargin <= newEquity && newEquity <= EngineLimits.BALANCE_LIMIT;
     }
@@ -206,7 +208,7 @@ public final class MarginCalculator {
     public long computeWithdrawable(long account, long initialMargin) {
         long retained = Math.max(initialMargin, Math.ceilDiv(grossNotional, 10));
         if (state.hasRules(RulesVersion.V3)) {
-            retained = Math.max(retained, computeNonLiveNotional(account));
+            retained = Math.max(retained, computeCollateral(account));
         }
         long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
         return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
@@ -223,19 +225,21 @@ public final class MarginCalculator {
         return oldEquity <= 0 ? 0 : Arithmetic.multiplyDivideUp(oldEquity, newMargin, oldMargin);
     }
 
-    /** Returns the notional of the positions that cannot be liquidated now, and therefore get no leverage. */
-    private long computeNonLiveNotional(long account) {
-        long notional = 0;
+    private long computeCollateral(long account) {
+        long collateral = 0;
         for (int marketId = 0;
                 (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
-            Market market = markets.getMarket(marketId);
-            if (!market.isLive(state.getNowMs())) {
-                int lots =
-                        PositionRecord.LOTS.get(accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId));
-                notional += market.getNotional(Math.abs(lots), market.getMarkTicks());
-            }
+            long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
+            collateral += computeCollateral(markets.getMarket(marketId), PositionRecord.LOTS.get(position));
         }
-        return notional;
+        return collateral;
+    }
+
+    /** Returns a position's maintenance margin, or its whole notional while it cannot be liquidated. */
+    private long computeCollateral(Market market, long lots) {
+        return market.isLive(state.getNowMs())
+                ? market.computeMaintenanceMargin(lots, market.getMarkTicks())
+                : market.getNotional(Math.abs(lots), market.getMarkTicks());
     }
 
     /** Lists the positions that have or have reserved an exposure. It has no branch, so that the cache misses overlap. */
