@@ -16,7 +16,9 @@ class Release:
         """Returns the JVM options of a server's systemd unit, less those that claim its whole heap at the start."""
         unit = next((self.launcher.parents[1] / "deploy/systemd").glob(f"lucerna-{kind}*.service"))
         options = re.findall(r'LUCERNA_JAVA_OPTIONS=([^"]*)', unit.read_text())[0].split()
-        return [option for option in options if not option.startswith(("-Xms", "-XX:+AlwaysPreTouch"))]
+        kept_options = [option for option in options if not option.startswith(("-Xms", "-XX:+AlwaysPreTouch"))]
+        # The default initial heap is 1/64 of the machine's memory, and ZGC allocates it at the start.
+        return [*kept_options, "-Xms128m"]
 
 
 def copy_release(build: Path, destination: Path) -> Release:
