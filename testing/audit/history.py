@@ -47,11 +47,20 @@ class AccountRead:
     withdrawn_total: int
 
 
+@dataclass(frozen=True, slots=True)
+class WebOrder:
+    """An order that the REST API acknowledged. sent_s precedes its first send."""
+
+    order_id: int
+    sent_s: float
+
+
 @dataclass
 class History:
     name: str
     # In the order of their first send.
     requests: list[Request] = field(default_factory=list)
+    web_orders: list[WebOrder] = field(default_factory=list)
     acknowledgment_times_s: list[float] = field(default_factory=list)
     known_position: int = 0
     account_reads: list[AccountRead] = field(default_factory=list)

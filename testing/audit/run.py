@@ -19,10 +19,11 @@ from audit.faults.handoff_matrix import HandoffCase, HandoffMatrix
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.load.observer import Observer
-from audit.load.population import MARKET_IDS, TRADER_ACCOUNTS, create_population
+from audit.load.population import MARKET_IDS, TRADER_ACCOUNTS, WEB_ACCOUNTS, create_population
 from audit.load.trader import Trader
 from audit.load.wallets import WalletClient
 from audit.load.web import report_and_read_prices
+from audit.load.web_trader import WebTrader
 
 _OBSERVERS_PER_MARKET = 2
 
@@ -91,6 +92,8 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
         observers = [Observer(*pair) for pair in zip(traders[1:], observed_markets, strict=False)]
         background += [group.create_task(session.run_session()) for session in (*traders, *observers)]
         price_task = group.create_task(report_and_read_prices(context))
+        web_traders = [WebTrader(context, account_id) for account_id in WEB_ACCOUNTS]
+        web_tasks = [group.create_task(web_trader.run_orders()) for web_trader in web_traders]
         wallets = WalletClient(context)
         wallet_task = group.create_task(wallets.run_requests())
         await context.wait_for_acknowledgment("before the first fault")
@@ -102,6 +105,8 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
 
         price_task.cancel()
         wallets.is_sending = False
+        for web_trader in web_traders:
+            web_trader.is_sending = False
         if not context.history.violations and not options.handoff_cases:
             context.history.log_event("trying the guards")
             await check_guards(context)
@@ -112,7 +117,7 @@ async def _run_phases(context: Context, options: RunOptions) -> None:
             "P10", "a final outcome of every request", lambda: all(trader.is_settled() for trader in traders)
         )
         async with context.require_completion("P8", "the end of the final checks"):
-            await wallet_task
+            await asyncio.gather(wallet_task, *web_tasks)
             await _check_final_state(context, first_order_id)
         for task in background:
             task.cancel()
@@ -153,6 +158,7 @@ def audit_cluster(options: RunOptions) -> RunReport:
     history.counters.update(
         requests=len(history.requests),
         acknowledged=len(history.acknowledgment_times_s),
+        web_orders=len(history.web_orders),
         refused=sum(request.is_refused for request in history.requests),
         events=sum(map(len, history.events.values())),
         checkpoints=len(history.certificates),

@@ -10,7 +10,7 @@ from audit.client.connection import Connection
 from audit.client.protocol import Account, Code, Feed, Result, Template
 from audit.context import Context
 from audit.history import History
-from audit.load.population import GUARD_ACCOUNT, MARKET_IDS, PRICE_TICKS, TRADER_ACCOUNTS
+from audit.load.population import FUNDED_ACCOUNTS, GUARD_ACCOUNT, MARKET_IDS, PRICE_TICKS, TRADER_ACCOUNTS
 
 
 def _list_successes(history: History, template: Template) -> list[tuple[int, Result]]:
@@ -52,6 +52,7 @@ def check_order_ids(history: History, order_ids: range) -> None:
     """P2, P10: order ids are consecutive, so each must belong to exactly one acknowledged order."""
     results = [result for _, result in _list_successes(history, Template.PLACE_ORDER)]
     counts = Counter(result.order_id for result in results)
+    counts.update(order.order_id for order in history.web_orders)
     if lost := sorted(order_id for order_id, count in counts.items() if count > 1 or order_id not in order_ids):
         history.report_violation("P2", f"count={len(lost)} acknowledged orders were lost, from order_id={lost[0]}")
     if extra := [order_id for order_id in order_ids if order_id not in counts]:
@@ -145,7 +146,7 @@ async def check_balances(context: Context, withdrawals: WithdrawalHistory, depos
             position, reply = await connection.read_query(protocol.EXCHANGE_QUERY)
             if (exchange := protocol.decode_exchange(reply)).deposited_total >= deposits.total():
                 break
-    for account_id in (GUARD_ACCOUNT, *TRADER_ACCOUNTS):
+    for account_id in FUNDED_ACCOUNTS:
         async with context.open_session(account_id, slot=2) as connection:
             account = protocol.decode_account((await connection.read_query(protocol.ACCOUNT_QUERY))[1])
         actual = account.deposited_total, account.withdrawn_total

@@ -15,7 +15,9 @@ class Response(NamedTuple):
     body: Json
 
 
-def _send_request(port: int, path: str, body: Json, tls: ssl.SSLContext | None, headers: dict[str, str]) -> Response:
+def _send_request(
+    port: int, method: str, path: str, body: Json, tls: ssl.SSLContext | None, headers: dict[str, str]
+) -> Response:
     connection = (
         http.client.HTTPSConnection("127.0.0.1", port, timeout=5, context=tls)
         if tls
@@ -23,9 +25,9 @@ def _send_request(port: int, path: str, body: Json, tls: ssl.SSLContext | None, 
     )
     try:
         if body is None:
-            connection.request("GET", path, headers=headers)
+            connection.request(method, path, headers=headers)
         else:
-            connection.request("POST", path, json.dumps(body), {"Content-Type": "application/json"} | headers)
+            connection.request(method, path, json.dumps(body), {"Content-Type": "application/json"} | headers)
         response = connection.getresponse()
         content = response.read()
         return Response(response.status, json.loads(content) if content[:1] in (b"{", b"[") else {})
@@ -36,7 +38,13 @@ def _send_request(port: int, path: str, body: Json, tls: ssl.SSLContext | None, 
 
 
 async def request_json(
-    port: int, path: str, body: Json = None, tls: ssl.SSLContext | None = None, headers: dict[str, str] | None = None
+    port: int,
+    path: str,
+    body: Json = None,
+    tls: ssl.SSLContext | None = None,
+    headers: dict[str, str] | None = None,
+    method: str | None = None,
 ) -> Response:
-    """Sends a POST if there is a body, and otherwise a GET."""
-    return await asyncio.to_thread(_send_request, port, path, body, tls, headers or {})
+    """The default method is POST if there is a body, and otherwise GET."""
+    method = method or ("GET" if body is None else "POST")
+    return await asyncio.to_thread(_send_request, port, method, path, body, tls, headers or {})

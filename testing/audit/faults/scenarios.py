@@ -34,6 +34,7 @@ class Scenarios:
         self._operator_faults = ShuffledCycle(generator, [*common, *disk_losses, injector.isolate_each_server])
         self._gateway_faults = ShuffledCycle(generator, [*common, injector.wipe_disks])
         self._registry_faults = ShuffledCycle(generator, common)
+        self._archive_faults = ShuffledCycle(generator, common)
         self._majority_faults = ShuffledCycle(generator, [*stops, injector.isolate_each_server])
         self._disk_losses = ShuffledCycle(generator, [injector.wipe_disks, injector.restore_disks])
 
@@ -103,6 +104,8 @@ class Scenarios:
             self._history.report_violation(
                 promise, f"acknowledged without a majority: {executed[0].describe_request()}"
             )
+        if orders := [order for order in self._history.web_orders if order.sent_s >= start_s]:
+            self._history.report_violation(promise, f"acknowledged without a majority: {orders[0]}")
         delay_s = max(((request.notified_s or 0) - request.sent_s for request in requests), default=0)
         if self._context.checks_timing and delay_s > _NOTIFICATION_LIMIT_S:
             self._history.report_violation("P10", f"a request had no answer for delay_s={delay_s:.3f}")
@@ -240,6 +243,14 @@ class Scenarios:
         async with self.inject_registry_fault():
             await self.hold_fault()
             await self._context.wait_for_acknowledgment("with a faulty registry")
+
+    async def fail_archive(self) -> None:
+        """No order waits for the archive, and it returns without a hole."""
+        for _ in range(2):
+            async with self.injector.inject_fault(self._archive_faults.draw_option(), [self._deployment.archive]):
+                await self.hold_fault()
+                await self._context.wait_for_acknowledgment("with a faulty archive")
+            await self._context.wait_until_healthy([self._deployment.archive])
 
     async def lose_registry_disks(self) -> None:
         """P12: each copy of the registry's journal in turn is old, and then empty or corrupt."""

@@ -21,6 +21,7 @@ SCENARIO_WEIGHTS = {
     "fail_gateways": 1,
     "fail_registry": 1,
     "lose_registry_disks": 1,
+    "fail_archive": 1,
     "fail_every_tier": 2,
     "degrade_all_operators": 1,
     "upgrade_cluster": 2,

@@ -12,6 +12,8 @@ GUARD_ACCOUNT = 3
 # Its rate limit is below its request rate, so refusals mix with results throughout a run.
 THROTTLED_ACCOUNT = 10
 TRADER_ACCOUNTS = range(10, 42)
+WEB_ACCOUNTS = (4, 5)
+FUNDED_ACCOUNTS = (GUARD_ACCOUNT, *WEB_ACCOUNTS, *TRADER_ACCOUNTS)
 MARKET_IDS = range(1, 4)
 PRICE_TICKS = 10_000
 INITIAL_AMOUNT = 10**12
@@ -31,8 +33,7 @@ async def execute_setup_command(context: Context, key_id: int, command: bytes) -
 
 
 async def create_population(context: Context) -> None:
-    funded_accounts = [GUARD_ACCOUNT, *TRADER_ACCOUNTS]
-    scopes = dict.fromkeys(funded_accounts, Scope.READ | Scope.TRADE | Scope.WITHDRAW) | {ORACLE_ACCOUNT: Scope.ORACLE}
+    scopes = dict.fromkeys(FUNDED_ACCOUNTS, Scope.READ | Scope.TRADE | Scope.WITHDRAW) | {ORACLE_ACCOUNT: Scope.ORACLE}
     commands = [protocol.encode_set_market(market_id) for market_id in MARKET_IDS]
     for account_id, scope in scopes.items():
         commands.append(protocol.encode_set_account(account_id, 12 if account_id == THROTTLED_ACCOUNT else 100_000))
@@ -42,6 +43,6 @@ async def create_population(context: Context) -> None:
     await execute_setup_command(context, ORACLE_ACCOUNT, protocol.encode_price_report(prices))
     grants = [
         {"accountId": account_id, "walletAmount": INITIAL_AMOUNT, "depositAmount": INITIAL_AMOUNT}
-        for account_id in funded_accounts
+        for account_id in FUNDED_ACCOUNTS
     ]
     await context.registry.fetch_json("fundings", {"requestId": 1, "grants": grants})
