@@ -87,7 +87,7 @@ class WebTrader:
             self._check_rows(f"last row of the history after {order}", response.body, closing)
 
     def _check_rows(self, subject: str, rows: list[dict[str, object]], closing: Response) -> None:
-        """closing is the acknowledgment that reported the order as closed."""
-        keys = "orderId", "status", "executedQty"
+        """closing is the acknowledgment that reported the order as closed. That of a cancel may lack the quantity."""
+        keys = ["orderId", "status", *({"executedQty"} & closing.body.keys())]
         actual = [[row[key] for key in keys] for row in rows]
         self._history.check_equal("P4", subject, actual, [[closing.body[key] for key in keys]])

@@ -75,7 +75,7 @@ public abstract sealed class ExchangeException extends RuntimeException {
 
         private final ResultCode code;
 
-        QueryRejected(ResultCode code) {
+        public QueryRejected(ResultCode code) {
             super("the query was rejected: " + code);
             this.code = code;
         }

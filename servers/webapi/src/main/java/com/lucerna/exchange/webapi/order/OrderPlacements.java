@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Places orders. A retry gets the original order, and another order under the same client order id gets an error. */
 final class OrderPlacements {
@@ -136,7 +137,22 @@ final class OrderPlacements {
                             + ", and this one placed nothing. Give each order a "
                             + order.dialect().clientIdName() + ".");
         }
-        return OrderResults.readBack(account, orderId)
+        return matchOriginal(account.session.readOrder(orderId, ""), order, orderId, finalState);
+    }
+
+    /** Unless {@code read} succeeds or the key may not read, it stays unknown whether {@code order} is a retry. */
+    static CompletableFuture<OrderState> matchOriginal(
+            CompletableFuture<Optional<OrderState>> read,
+            NewOrder order,
+            long orderId,
+            Optional<OrderState> finalState) {
+        return read.exceptionally(failure -> {
+                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                    if (finalState.isEmpty() && !(cause instanceof ExchangeException.QueryRejected)) {
+                        throw createUnknownError(order);
+                    }
+                    return Optional.empty();
+                })
                 .thenApply(known -> known.filter(original -> hasSameTerms(original, order.order()))
                         .or(() -> finalState)
                         .orElseThrow(() -> new ApiException(
