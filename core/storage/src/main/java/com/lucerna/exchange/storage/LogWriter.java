@@ -43,7 +43,7 @@ final class LogWriter {
     /** The cache position from which the disk counts as intact. */
     private volatile long intactPosition = Long.MAX_VALUE;
 
-    private StateFile.State state;
+    private volatile StateFile.State state;
     private @Nullable Segment segment;
     private long position;
     private long nextIndex;
@@ -87,6 +87,10 @@ final class LogWriter {
         return requestedVote.equals(durableVote);
     }
 
+    boolean isIntactDurable() {
+        return state.condition() == DiskCondition.INTACT;
+    }
+
     void requestIntact() {
         intactPosition = Math.min(intactPosition, cache.getPublishedPosition());
     }
@@ -121,9 +125,10 @@ final class LogWriter {
         if (vote.equals(durableVote) && (!isIntact || state.condition() == DiskCondition.INTACT)) {
             return 0;
         }
-        state = new StateFile.State(
+        var written = new StateFile.State(
                 isIntact ? DiskCondition.INTACT : state.condition(), state.salt(), vote.term(), vote.votedFor());
-        stateFile.write(state);
+        stateFile.write(written);
+        state = written;
         durableVote = vote;
         return 1;
     }

@@ -130,6 +130,11 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
         wakeWriter.run();
     }
 
+    /** Returns whether the next start finds the log intact. */
+    public boolean isIntactDurable() {
+        return writer.isIntactDurable();
+    }
+
     @Override
     public long getBaseIndex() {
         return terms.getBaseIndex();

@@ -60,7 +60,7 @@ final class HistoryCopier {
             log.saveTermAndVote(log.getTerm(log.getLastIndex()), RaftNode.NO_NODE);
             runUntil(agents, () -> log.getDurableIndex() == log.getLastIndex() && log.isTermAndVoteDurable());
             log.markIntact();
-            runAgents(agents);
+            runUntil(agents, log::isIntactDurable);
         }
     }
 
