@@ -85,3 +85,16 @@ Its verdicts are model-labelled. None of the changes hides lost data or a wrong 
 | Audit: a body limit of 65 MiB | As strict: it follows the server's limit |
 | Simulator: `CLUSTER_CPU_STARVATION` | Additive. With no starvation it draws no random number, so scripts keep their schedules; seeds that draw faults change |
 | Web load: repeats | Stricter overall, since such a run was unchecked. A repeated cancellation accepts "unknown order", and -1021 counts as a refusal |
+
+## Restorations
+
+These are listed by their author, for a check by someone else.
+
+| Change | Effect |
+| --- | --- |
+| `TestExchange` uses the SDK's defaults and an election timeout of 100 ms in place of 300 | A refusal fails a command. A blocking call still waits out an unknown outcome, for 10 s in place of 90 |
+| `GatewayLifecycleTest` takes each order's first answer, and `ClusterFaultTest` has a rolling restart of the operators | Neither allows a refusal or an unknown outcome |
+| The audit has the same rate and scenarios on any machine, and the JVM options of the systemd units | Restores d1d5643. On 2 slow cores it passed in 423 s with CI's first-tier options. With the production options one upgrade attempt took 4 minutes there, and the run was stopped. On 6 cores they passed 10 faults with `--timing` |
+| CI's audit uses first-tier options | The acceptance tests kill a leader and upgrade with the production ones |
+| The audit always starts with a failover, a handover and an upgrade; the simulator has four new faults | Additive. Each seed's faults differ from before |
+| The handoff matrix delays each sync by 25 ms, in place of a random 0 to 25 | The same expected outcomes and a longer gap. A short delay could end a step before its fault began |

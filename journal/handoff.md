@@ -56,6 +56,25 @@ hook in the servers would be exact, but would be a fault switch in production co
 | --- | --- | --- |
 | 1 | `upgrade announce` | The command took so long under load that two faults came after the handoff. One killed the active cluster: a gap of 10 s, rightly |
 | 2 | The same, four epochs ahead, with a check that the fault is not late | The command took 8 to 18 s while all exchanges started JVMs; 13 of 15 stopped at that check |
-| 3, at 1791780 | The registry's API | [The documented figures](../docs/upgrades.md#faults-at-each-step); one exchange stopped at that check |
+| 3, at 1791780 | The registry's API | The figures below; one exchange stopped at that check |
 
 The random audit still announces with the command.
+
+These are the longest acknowledgment gaps of one run, with eight exchanges at once on 32 cores at 1,000 requests a second
+each. They include the waits for a core. Nothing was lost, but **one case exceeded the limit of 1 s**.
+
+| Fault | Handoffs | Outcome | Gap |
+| --- | --- | --- | --- |
+| None: three upgrades in a row, and each second attempt | 16 | Completed | 136-464 ms |
+| Green absent, slow or divergent | 3 | Aborted | 86-208 ms |
+| Green killed, or the clusters partitioned, before green's report | 3 | Aborted | 263-393 ms |
+| The registry down across the boundary | 1 | Completed | 596 ms |
+| A cancellation at four steps | 4 | Aborted until the report | 135-453 ms |
+| Blue's leader killed, up to green's report | 5 | 1 aborted | 122-662 ms, and **1,181 ms** at the report |
+| Blue's leader paused, at each step | 7 | 1 aborted | 189-717 ms |
+| Green's leader killed, at each step | 7 | 2 aborted | 188-851 ms |
+| Green's leader paused, at each step | 7 | Completed | 299-595 ms |
+| Green killed, or the clusters partitioned, after green's report | 3 | Completed after the repair; explicit answers until then | The outage |
+
+That run was short of cores: each step of the slow case took 100 to 300 ms, and none waited for a timer. The seven cases that
+kill blue's leader, two of which that run did not reach, also ran with three exchanges at once. Their gaps were 107 to 251 ms.

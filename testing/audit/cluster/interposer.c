@@ -65,7 +65,9 @@ static int is_on_disk(int descriptor, struct stat *status) {
 }
 
 static void wait_for_disk(void) {
-    if (control->sync_delay_us) usleep(random() % (control->sync_delay_us + 1));
+    /* A positive value is the limit of a random delay, and a negative one a fixed delay. */
+    int64_t delay_us = control->sync_delay_us;
+    if (delay_us) usleep(delay_us < 0 ? -delay_us : random() % (delay_us + 1));
     while (control->is_stalled) usleep(1000);
 }
 

@@ -128,8 +128,9 @@ class HandoffMatrix:
 
     @staticmethod
     def _set_sync_delay(servers: list[Server], delay_us: int) -> None:
+        """The delay is fixed, because a short random one would end a step before its fault begins."""
         for server in servers:
-            server.machine.set_control("sync_delay_us", delay_us)
+            server.machine.set_control("sync_delay_us", -delay_us)
 
     async def _wait_for_step(self, step: Step, handoff_s: float) -> None:
         if handoff_s - time.time() < _SLOWDOWN_LEAD_S:

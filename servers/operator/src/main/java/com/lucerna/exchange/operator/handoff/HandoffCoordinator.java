@@ -30,6 +30,9 @@ public final class HandoffCoordinator implements EpochEnder {
     private static final long INITIAL_LAG_LIMIT_MS = 10;
     private static final long MAX_POSTPONEMENT_MS = 2000;
 
+    /** A stalled green takes {@code handoffMaxLagMs} to exceed that limit again, so it is observed for this much longer. */
+    private static final long STEADY_MARGIN_MS = 200;
+
     private final OperatorSettings settings;
     private final RaftNode raft;
     private final Replica replica;
@@ -114,7 +117,7 @@ public final class HandoffCoordinator implements EpochEnder {
         CandidateProgress report =
                 state.getPhase() == HandoffPhase.ANNOUNCED ? candidates.findReadyReport(state.getPlan()) : null;
         if (report != null && state.getTimeMs() - report.verifiedTimeMs >= settings.handoffMaxLagMs()) {
-            unsteadyUntilMs = state.getTimeMs() + settings.handoffMaxLagMs();
+            unsteadyUntilMs = state.getTimeMs() + settings.handoffMaxLagMs() + STEADY_MARGIN_MS;
         }
     }
 
