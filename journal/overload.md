@@ -12,6 +12,10 @@ At 2,000,000/s offered for 5 s, p99 was 40 ms with 9% refused on a quiet host, a
 five runs with steal. Without a [feed shard](market-data-tier.md) it stayed at 516 and 647 ms, so this rule alone is not
 enough.
 
+The first version needed growth for only 75 ms. On 29 machines with a jittery network, 0.18% of 200,000 messages/s were
+then refused. Its three intervals now each last as long as a full queue, from 25 to 100 ms, which changes nothing above
+655,000/s. That has been tested only in a unit test.
+
 ## Charging for work
 Rate limits counted requests, but one order can examine 512 others and one read can return 1,000. Match steps and reply
 bytes are now charged when the answer arrives. A burst would be admitted before its first answer, so each account also

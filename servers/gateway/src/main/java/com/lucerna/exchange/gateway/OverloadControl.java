@@ -14,7 +14,8 @@ import com.lucerna.exchange.protocol.Limits;
  * requests in the queue are refused first.
  */
 final class OverloadControl {
-    private static final long INTERVAL_NS = MILLISECONDS.toNanos(25);
+    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(25);
+    private static final long MAX_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final int GROWTH_INTERVAL_COUNT = 3;
     /** Overload ends after this time without a refusal. */
     private static final long RECOVERY_TIME_NS = MILLISECONDS.toNanos(100);
@@ -32,6 +33,7 @@ final class OverloadControl {
     private boolean isOverloaded;
     private long lastRefusalNs;
 
+    private long intervalNs = MIN_INTERVAL_NS;
     private long intervalStartNs;
     private long minUnansweredCount;
     private long previousMinUnansweredCount;
@@ -70,9 +72,14 @@ final class OverloadControl {
     }
 
     void pollTimers(long nowNs, ClusterLoad load, long shardRequestsPerSecond) {
-        if (nowNs - intervalStartNs < INTERVAL_NS) {
+        if (nowNs - intervalStartNs < intervalNs) {
             return;
         }
+        // An interval lasts as long as a full queue, because a shorter one would take network jitter for growth.
+        intervalNs = Math.clamp(
+                SECONDS.toNanos(CLUSTER_QUEUE_LIMIT) / Math.max(1, load.requestsPerSecond()),
+                MIN_INTERVAL_NS,
+                MAX_INTERVAL_NS);
         updateLimit(nowNs, load, shardRequestsPerSecond);
         boolean isGrowing = hasResults && minUnansweredCount > Math.max(queueLimit, previousMinUnansweredCount);
         growthCount = isGrowing ? growthCount + 1 : 0;

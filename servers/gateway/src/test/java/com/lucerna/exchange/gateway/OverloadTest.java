@@ -75,6 +75,22 @@ class OverloadTest {
         assertThat(backlog).isEmpty();
     }
 
+    @Test
+    void refusesNothingForABriefSlowdownOfALightlyLoadedCluster() {
+        fixture.getFeedOperator()
+                .feedPort
+                .broadcast(TestMessages.encode(
+                        new ClusterLoadEncoder(),
+                        load -> load.requestsPerSecond(200_000).shardCount(8)));
+        runFor(200, 25, CAPACITY_PER_MS);
+        runFor(250, 25, 2);
+        runFor(300, 25, CAPACITY_PER_MS);
+        assertThat(refusedCounts).isEmpty();
+
+        runFor(480, 25, 2);
+        assertThat(refusedCounts).containsKey(heavy);
+    }
+
     private void runFor(int durationMs, int heavyRequestsPerMs, int resultsPerMs) {
         for (int endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
             for (int count = 0; count < heavyRequestsPerMs; count += BATCH_SIZE) {
