@@ -14,7 +14,9 @@ enough.
 
 The first version needed growth for only 75 ms. On 29 machines with a jittery network, 0.18% of 200,000 messages/s were
 then refused. Its three intervals now each last as long as a full queue, from 25 to 100 ms, which changes nothing above
-655,000/s. That has been tested only in a unit test.
+655,000/s. On 53 machines that version also refused 10% at 600,000/s, because it counted everything above the lowest latency as
+queue. The limit now allows for the peak latency of the last two seconds without overload, up to 250 ms. Both changes have
+only unit tests, and the figures above precede them.
 
 ## Charging for work
 Rate limits counted requests, but one order can examine 512 others and one read can return 1,000. Match steps and reply

@@ -28,6 +28,8 @@ final class OverloadControl {
 
     private static final long LATENCY_WINDOW_NS = SECONDS.toNanos(1);
 
+    private static final long MAX_BASE_LATENCY_NS = MILLISECONDS.toNanos(250);
+
     private long unansweredCount;
     private long queueLimit = CLUSTER_QUEUE_LIMIT;
     private boolean isOverloaded;
@@ -41,8 +43,9 @@ final class OverloadControl {
     private int growthCount;
 
     private long latencyWindowStartNs;
-    private long minLatencyNs = Long.MAX_VALUE;
-    /** The latency without a queue: the lowest of the latest second that had no overload. */
+    private long maxLatencyNs;
+    private long previousMaxLatencyNs;
+    /** The latency that is normal here, jitter included: the lower of the peaks of two seconds without overload. */
     private long baseLatencyNs;
 
     OverloadControl(long nowNs) {
@@ -57,7 +60,7 @@ final class OverloadControl {
 
     void recordLatency(long latencyNs) {
         hasResults = true;
-        minLatencyNs = Math.min(minLatencyNs, latencyNs);
+        maxLatencyNs = Math.max(maxLatencyNs, latencyNs);
     }
 
     /** Returns whether to refuse the new orders of an account that has {@code accountUnansweredCount} requests waiting. */
@@ -91,11 +94,13 @@ final class OverloadControl {
         hasResults = false;
     }
 
-    /** The limit is this shard's share of the cluster's, plus the requests that are in flight without any queue. */
+    /** The limit is this shard's share of the cluster's, plus the requests that are in flight at a normal latency. */
     private void updateLimit(long nowNs, ClusterLoad load, long shardRequestsPerSecond) {
-        if (nowNs - latencyWindowStartNs >= LATENCY_WINDOW_NS && minLatencyNs != Long.MAX_VALUE) {
-            baseLatencyNs = isOverloaded ? Math.min(baseLatencyNs, minLatencyNs) : minLatencyNs;
-            minLatencyNs = Long.MAX_VALUE;
+        if (nowNs - latencyWindowStartNs >= LATENCY_WINDOW_NS) {
+            long peakNs = Math.min(maxLatencyNs, isOverloaded ? baseLatencyNs : MAX_BASE_LATENCY_NS);
+            baseLatencyNs = Math.min(peakNs, previousMaxLatencyNs);
+            previousMaxLatencyNs = peakNs;
+            maxLatencyNs = 0;
             latencyWindowStartNs = nowNs;
         }
         long shareByRate = CLUSTER_QUEUE_LIMIT

@@ -91,6 +91,20 @@ class OverloadTest {
         assertThat(refusedCounts).containsKey(heavy);
     }
 
+    @Test
+    void refusesNothingForJitterThatRecursEverySecond() {
+        for (int second = 0; second < 8; second++) {
+            int rate = second < 4 ? 10 : 50;
+            runFor(150, rate, 2);
+            runFor(850, rate, CAPACITY_PER_MS);
+            if (second == 4) {
+                // The limit follows a fivefold rate only after one second.
+                refusedCounts.clear();
+            }
+        }
+        assertThat(refusedCounts).isEmpty();
+    }
+
     private void runFor(int durationMs, int heavyRequestsPerMs, int resultsPerMs) {
         for (int endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
             for (int count = 0; count < heavyRequestsPerMs; count += BATCH_SIZE) {
