@@ -62,7 +62,8 @@ final class SchemaEvolutionTest {
                         "trading.xml",
                         "input.xml",
                         "session.xml",
-                        "link.xml")
+                        "link.xml",
+                        "history.xml")
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .start();
