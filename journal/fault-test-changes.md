@@ -98,3 +98,25 @@ These are listed by their author, for a check by someone else.
 | CI's audit uses first-tier options | The acceptance tests kill a leader and upgrade with the production ones |
 | The audit always starts with a failover, a handover and an upgrade; the simulator has four new faults | Additive. Each seed's faults differ from before |
 | The handoff matrix delays each sync by 25 ms, in place of a random 0 to 25 | The same expected outcomes and a longer gap. A short delay could end a step before its fault began |
+
+## The fourth check
+
+Another model, which wrote none of them, read every change since 864b79d to a test, simulator check or audit check that
+existed then. Its verdicts are model-labelled. The two repairs are its own, and nobody else has checked them.
+
+| Change | Verdict |
+| --- | --- |
+| `CatchUpTargetTest`: "has no state after 5 s" became "has one" | **Weaker**, and repaired. The assertion was the test's precondition. The follower now had a state within 50 ms and never waited for a checkpoint, so the bound on that wait was untested. It misses 9,000 orders in place of 3,000, waits 10 s, and has the original assertions |
+| `ExecutionHistory` lets an executed batch be replaced if a crash found it unsynced | **Weaker**, and repaired. Execution during the sync needs an exemption, but one operator's crash also exempted batches that the others had committed. The simulator now also checks that no committed entry is replaced |
+| `ClockJumpTest` restarts the operators under the wrong clocks, and runs 2 s longer | As strict: without the restart the log no longer gets ahead, and the alarm proves that it did. It requires four epochs in place of one |
+| The simulator's and the audit's forward clock steps | Unchanged, but shorter than the 10 minutes after which log time follows them. A new case of `ClockJumpTest` covers that jump under load |
+| `LogClockTest` | As strict: exact values for a changed policy. The median cases start with the wrong clock, so the step filter cannot pass them |
+| `BoundaryTest`, `LimitsTest`, `RiskScenarioTest`, `MatchingScenarioTest`, `ClosedOrderLimitTest` | As strict: exact values under rules version 3. Three cases stay on version 2. Idle accounts keep the scans spanning batches |
+| `StreamAuditor` exempts settlement fills from its margin check | As strict: only in a settling market |
+| `TestExchange`, `GatewayLifecycleTest`, `RecordingTrader`, `ClusterFaultTest` | Stricter. The SDK's and the election's default timeouts are back, nothing is resubmitted, and a rolling restart must refuse nothing. `RollingRestartTest` changed in a comment only |
+| Audit: the full rate and upgrades on any machine, the production JVM options, new faults, REST traders, a fixed sync delay in the handoff matrix | Stricter. In CI the audit keeps its former JVM options, and the acceptance tests fail over and upgrade with the production ones |
+| Simulator: new faults, a feed shard, a mirrored registry | Additive, so seeds draw other schedules. A cut from the gateways is never combined with a rollback, which is a documented limit |
+| `RegistryCrashTest` | As strict, at the journal's three crash points. Its two removed cases are in `DatabaseTest` and `DiskFaultTest` |
+| `LinkFuzzTest`, `SnapshotRestoreTest`, `WithdrawalTest`, `ElectionTest`, `OutageRunbookTest` | Stricter |
+| `SliceCounterTest`, `FillHistoryTest`, and one case each of `InputValidatorTest` and `EpollNetworkTest` | Deleted with their code |
+| `DeploymentBuilderTest` | No fault test. It no longer checks that a remote operator's first log is not preallocated |

@@ -52,5 +52,5 @@ now the largest part.
 
 A follower waited 10 s for an early checkpoint that a stalled peer never signed. It now watches the peers' summaries, and
 gives up 1.5 s after the last sign of a save, or 4 s if only signatures are missing. My first try used 1.5 s for both, and
-`CatchUpTargetTest` showed that a disk stall of 3 s then costs a whole replay. One assertion of that test required the
-follower to have no state after 5 s; it now requires that it has one. This was checked in the simulator only.
+`CatchUpTargetTest` showed that a disk stall of 3 s then costs a whole replay. With epochs of 2 s the leader's saves
+renew that wait, which then still lasts 10 s. This was checked in the simulator only.

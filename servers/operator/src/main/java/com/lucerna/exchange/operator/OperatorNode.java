@@ -127,6 +127,11 @@ public final class OperatorNode {
         return reporter.createReport();
     }
 
+    /** Only the consensus agent's thread may call it. */
+    public long getCommitIndex() {
+        return consensus.raft.getCommitIndex();
+    }
+
     /** Acts as the administrator's {@code AbortRequest} does. Only the consensus agent's thread may call it. */
     public void requestAbort(long announcementId) {
         consensus.coordinator.requestAbort(announcementId);

@@ -46,6 +46,7 @@ public final class OperatorServer extends Server {
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
     private long durableIndex;
+    private long checkedCommitIndex;
     private long extraLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
@@ -82,6 +83,7 @@ public final class OperatorServer extends Server {
         SegmentedLog newLog = SegmentedLog.open(disks.getFirst(), logSettings, metrics, wake, wake, wake);
         log = newLog;
         durableIndex = newLog.getDurableIndex();
+        checkedCommitIndex = 0;
         scheduler.writeTrace(
                 host + " found its log " + newLog.getDiskCondition() + " with lastIndex=" + newLog.getLastIndex());
         var identity = new PeerIdentity(PeerIdentity.Role.OPERATOR, spec.getGeneration(), spec.operatorId());
@@ -95,7 +97,7 @@ public final class OperatorServer extends Server {
                         scheduler.getRandom().split(),
                         metrics),
                 new OperatorLog(
-                        new FaultyLog(newLog, environment.plantedBug(), index -> durableIndex = index),
+                        new FaultyLog(newLog, environment.plantedBug(), this::recordLogProgress),
                         new LogSpace(newLog::getFreeBytes, environment.shape().logBudgetBytes())),
                 new CheckpointResources(
                         disks.getLast(),
@@ -137,6 +139,7 @@ public final class OperatorServer extends Server {
 
     @Override
     void releaseProgram() {
+        reportCommits();
         if (log != null) {
             reportUnsyncedEntries(log);
         }
@@ -148,6 +151,23 @@ public final class OperatorServer extends Server {
         node = null;
         log = null;
         engine = null;
+    }
+
+    /** Runs in each duty cycle of Raft. */
+    private void recordLogProgress(long newDurableIndex) {
+        durableIndex = newDurableIndex;
+        reportCommits();
+    }
+
+    private void reportCommits() {
+        if (node == null || log == null) {
+            return;
+        }
+        long commitIndex = Math.min(node.getCommitIndex(), log.getLastIndex());
+        for (long index = Math.max(checkedCommitIndex, log.getBaseIndex()) + 1; index <= commitIndex; index++) {
+            environment.executions().addCommit(spec.getGeneration(), index, log.getTerm(index));
+        }
+        checkedCommitIndex = commitIndex;
     }
 
     private void reportUnsyncedEntries(SegmentedLog crashedLog) {

@@ -11,14 +11,17 @@ import java.util.Set;
 
 /**
  * Checks that every engine of every generation executes the same batch at each input position, with equal outputs. Only
- * a batch that a crash removed from a log before its sync may be replaced by another.
+ * a batch that a crash removed from a log before its sync may be replaced by another, and never a committed one.
  */
 public final class ExecutionHistory {
     private record Execution(long timeMs, int rulesVersion, int inputHash, int outputHash) {}
 
     private record BatchId(long position, long timeMs, int inputHash) {}
 
+    private record EntryAddress(int generation, long index) {}
+
     private final Verdict verdict;
+    private final Map<EntryAddress, Long> committedTerms = new HashMap<>();
     private final Map<Long, Execution> executions = new HashMap<>();
     private final Set<BatchId> unsyncedBatches = new HashSet<>();
     private boolean canRevokeCommits;
@@ -39,6 +42,15 @@ public final class ExecutionHistory {
                 entry.getPosition(),
                 entry.getTimeMs(),
                 CheckedEngine.hashInputs(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength())));
+    }
+
+    /** Checks that all operators of a cluster commit the same entry at {@code index}. */
+    public void addCommit(int generation, long index, long term) {
+        var address = new EntryAddress(generation, index);
+        Long previousTerm = committedTerms.putIfAbsent(address, term);
+        if (previousTerm != null && previousTerm != term && !canRevokeCommits) {
+            verdict.report(Promise.P2, address + " was committed with term=" + previousTerm + " and with term=" + term);
+        }
     }
 
     public void expectDivergence() {

@@ -53,14 +53,15 @@ class CatchUpTargetTest {
             Runnable repairLeader = leader.slowDisks(0, 20);
             simulation.runForMs(2_500);
             Runnable restart = followers.getLast().kill();
-            simulation.workload.placeRestingOrders(3_000);
+            simulation.workload.placeRestingOrders(9_000);
             simulation.runForMs(3_000);
             long certifiedEpoch = leader.createReport().snapshots().certifiedEpoch();
 
             restart.run();
             simulation.runForMs(5_000);
             assertThat(followers.getLast().createReport().execution().isLoaded())
-                    .isTrue();
+                    .as("the follower must first wait for a checkpoint")
+                    .isFalse();
             simulation.runForMs(15_000);
 
             assertThat(leader.createReport().snapshots().certifiedEpoch()).isGreaterThan(certifiedEpoch);

@@ -34,6 +34,25 @@ class ClockJumpTest {
     }
 
     @Test
+    void ordersContinueWhileLogTimeFollowsALastingForwardStep() {
+        assertPasses(3, 15_000, simulation -> {
+            simulation.listServerHosts().forEach(host -> host.setClockOffsetMs(3_600_000));
+            assertThat(simulation.workload.placeRestingOrders(3)).hasSize(3);
+            simulation.runForMs(598_000);
+            simulation.workload.setTrading(true);
+            long timeMs =
+                    Scripts.getLeader(simulation).createReport().execution().timeMs();
+            simulation.runForMs(4_000);
+
+            assertThat(simulation.workload.placeRestingOrders(3)).hasSize(3);
+            assertThat(Scripts.getLeader(simulation).createReport().execution().timeMs() - timeMs)
+                    .isBetween(3_604_000L, 3_605_000L);
+            assertThat(Scripts.getLeader(simulation).createReport().alarms())
+                    .noneMatch(alarm -> alarm.contains("offsetMs"));
+        });
+    }
+
+    @Test
     void logTimeIgnoresTwoSecondsOfWrongClocksOnAllOperators() {
         assertPasses(3, 500, simulation -> {
             simulation.workload.setTrading(true);
