@@ -17,7 +17,9 @@ cancel do the same. Retries were matched on too few terms, and replies filled wh
 
 The engine cannot see that one gateway is cut off while others trade. That gateway's session still learns the outcome by its
 resend, so the web API keeps each placement that it answered with -1007 until 10 s after that. What remains: a client whose
-gateway crashed, and who waits over 10 s although another gateway serves.
+gateway crashed, and who waits over 10 s although another gateway serves. Looking each new id up in the archive was
+rejected: orders would depend on the archive, and a program that reuses an id after 10 s, as it may, would get a false success.
+Such a client queries the order first.
 
 The cap became admission control. Closing an order moves a record and takes no memory, so only new orders need a limit.
 
