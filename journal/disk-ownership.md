@@ -18,6 +18,17 @@ operator for good. A damaged file is now rewritten, and the segments' tags still
 A released gateway's files hold nothing that names an exchange, so they are accepted at the first start. Two released
 logs of one cluster cannot be told apart either; recovery treats a swap like a rollback.
 
+## A foreign secret
+
+A gateway with another exchange's `api-master.key` started, and accepted that exchange's API keys for the accounts here. The
+registry's `wallet-master.key` had the same gap, and so had a retired secret on an old disk.
+
+| Option | Verdict |
+| --- | --- |
+| The exchange id in the key file, or a hash in `lucerna.toml` | Rejected: released servers read both files during an upgrade, and an id does not reveal a retired secret |
+| Record the secret at a server's first start | Rejected: the first start is when the wrong file is likeliest |
+| A public file of hashes, which travels in the bundles | Chosen. A released deployment is unchecked until a rotation or a bundle writes it |
+
 ## A replaced history
 
 **Problem.** After `restore --accept-loss` an SDK client logged in again and kept its books.

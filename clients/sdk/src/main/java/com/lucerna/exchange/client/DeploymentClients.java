@@ -2,7 +2,7 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import java.net.InetSocketAddress;
@@ -25,7 +25,9 @@ public final class DeploymentClients {
 
     public static ApiKey deriveApiKey(Deployment deployment, int keyId) {
         return ApiKey.derive(
-                SecretFiles.readSecret(deployment.getMasterSecretFile(Deployment.ADMINISTRATOR_NAME)), keyId);
+                SecretFingerprints.forApiSecrets(deployment)
+                        .readSecret(deployment.getMasterSecretFile(Deployment.ADMINISTRATOR_NAME)),
+                keyId);
     }
 
     public static AdminSigner createAdminSigner(Deployment deployment) {

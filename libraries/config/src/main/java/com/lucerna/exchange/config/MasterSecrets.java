@@ -20,9 +20,10 @@ public final class MasterSecrets {
     /** Returns a node's copy of the current secret, followed during a rotation by the previous one. */
     public static List<byte[]> readSecrets(Deployment deployment, String nodeName) {
         List<byte[]> secrets = new ArrayList<>();
-        secrets.add(SecretFiles.readSecret(deployment.getMasterSecretFile(nodeName)));
+        var fingerprints = SecretFingerprints.forApiSecrets(deployment);
+        secrets.add(fingerprints.readSecret(deployment.getMasterSecretFile(nodeName)));
         if (Files.exists(getPreviousFile(deployment, nodeName))) {
-            secrets.add(SecretFiles.readSecret(getPreviousFile(deployment, nodeName)));
+            secrets.add(fingerprints.readSecret(getPreviousFile(deployment, nodeName)));
         }
         return List.copyOf(secrets);
     }
@@ -36,6 +37,7 @@ public final class MasterSecrets {
             current = new byte[SECRET_BYTES];
             new SecureRandom().nextBytes(current);
         }
+        SecretFingerprints.forApiSecrets(deployment).replaceFingerprints(List.of(current, secrets.getLast()));
         for (String nodeName : listHolders(deployment)) {
             SecretFiles.replaceSecret(getPreviousFile(deployment, nodeName), secrets.getLast());
             SecretFiles.replaceSecret(deployment.getMasterSecretFile(nodeName), current);
@@ -50,6 +52,7 @@ public final class MasterSecrets {
             SecretFiles.replaceSecret(deployment.getMasterSecretFile(nodeName), secrets.getFirst());
             DurableFiles.deleteFile(getPreviousFile(deployment, nodeName));
         }
+        SecretFingerprints.forApiSecrets(deployment).replaceFingerprints(List.of(secrets.getFirst()));
         return secrets.size() > 1;
     }
 

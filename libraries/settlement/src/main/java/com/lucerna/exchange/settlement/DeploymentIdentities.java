@@ -7,6 +7,7 @@ import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.SecretFingerprints;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class DeploymentIdentities {
     /** Derives an account's wallet key from the administrator's copy of the wallet master secret. */
     public static WalletKey loadWalletKey(Deployment deployment, int accountId) {
         Path secretFile = getWalletSecretFile(deployment, Deployment.ADMINISTRATOR_NAME);
-        return WalletKey.deriveKey(SecretFiles.readSecret(secretFile), accountId);
+        return WalletKey.deriveKey(
+                SecretFingerprints.forWalletSecret(deployment).readSecret(secretFile), accountId);
     }
 }

@@ -4,7 +4,7 @@ import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.VerifyingKey;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -30,7 +30,7 @@ public record RegistryGenesis(
                 deployment.exchange().exchangeId(),
                 VerifyingKey.fromString(deployment.exchange().adminPublicKey()),
                 DeploymentIdentities.describeCluster(deployment.loadCluster(INITIAL_GENERATION)),
-                new Digest(SecretFiles.readSecret(secretFile)),
+                new Digest(SecretFingerprints.forWalletSecret(deployment).readSecret(secretFile)),
                 deployment.exchange().registry().faucet());
     }
 

@@ -4,7 +4,6 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.Hosts;
 import com.lucerna.exchange.config.KeyDirectory;
-import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.KeyChecks;
@@ -85,7 +84,7 @@ record LocalChecks(Deployment deployment) {
         }
         KeyChecks.checkIdentity(deployment, node, identity.certificate(), keys);
         List<Path> secretFiles = new ArrayList<>(NodeFiles.listSharedSecrets(deployment, node.kind(), node.getName()));
-        secretFiles.stream().findFirst().ifPresent(SecretFiles::readSecret);
+        secretFiles.stream().findFirst().ifPresent(NodeFiles.getFingerprints(deployment, node.kind())::readSecret);
         secretFiles.addAll(List.of(keys.getTlsKeyFile(), keys.getSigningKeyFile()));
         for (Path file : secretFiles) {
             if (Files.exists(file)

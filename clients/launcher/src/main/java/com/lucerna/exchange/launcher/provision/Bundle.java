@@ -50,18 +50,17 @@ public record Bundle(
     /** Writes the current bundle of each server that holds its own keys, and returns their directory. */
     public static Path writeBundles(Deployment deployment) {
         Path directory = deployment.directory().resolve("bundles");
-        Map<String, String> files = PublicFiles.readFiles(deployment.directory());
         for (Node node : new LocalCluster(deployment, true).listNodes()) {
             KeyDirectory keys = deployment.getKeys(node.getName());
             if (Files.exists(keys.getPublicKeysFile())) {
                 String encryptionKey =
                         PublicKeys.readKeys(keys.getPublicKeysFile(), node).encryptionKey();
-                Map<String, String> secrets = NodeFiles.readSharedSecrets(deployment, node.kind());
+                Map<String, String> secrets = NodeFiles.exportSharedSecrets(deployment, node.kind());
                 secrets.replaceAll((fileName, text) -> SealedSecrets.encryptFile(encryptionKey, fileName, text));
                 var bundle = new Bundle(
                         Deployment.FORMAT_VERSION,
                         node.getName(),
-                        files,
+                        PublicFiles.readFiles(deployment.directory()),
                         PemCertificate.readText(keys.getCertificateFile()),
                         Files.exists(keys.getDatabaseMarker()) ? PemCertificate.readText(keys.getDatabaseMarker()) : "",
                         secrets);

@@ -42,7 +42,7 @@ final class LocalProvisioner implements Provisioner {
         var tlsKey = CertificateAuthority.TlsKey.generateKey();
         SecretFiles.createPrivateFile(keys.getTlsKeyFile(), tlsKey.privateKey());
         NodeFiles.writeCertificate(deployment, node, host, tlsKey.publicKey());
-        NodeFiles.readSharedSecrets(deployment, node.kind())
+        NodeFiles.exportSharedSecrets(deployment, node.kind())
                 .forEach((fileName, text) ->
                         SecretFiles.createPrivateFile(keys.path().resolve(fileName), text));
         if (node.kind() == Node.Kind.OPERATOR) {

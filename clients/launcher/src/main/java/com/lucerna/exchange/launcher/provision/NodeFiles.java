@@ -4,6 +4,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.PinnedKeys;
+import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.storage.LogSettings;
@@ -33,12 +34,20 @@ public final class NodeFiles {
         };
     }
 
-    /** Returns the text of each of those secrets that exists in the administrator's directory, by file name. */
-    static Map<String, String> readSharedSecrets(Deployment deployment, Node.Kind kind) {
-        Map<String, String> secrets = new TreeMap<>();
-        listSharedSecrets(deployment, kind, Deployment.ADMINISTRATOR_NAME).stream()
+    public static SecretFingerprints getFingerprints(Deployment deployment, Node.Kind kind) {
+        return kind == Node.Kind.REGISTRY
+                ? SecretFingerprints.forWalletSecret(deployment)
+                : SecretFingerprints.forApiSecrets(deployment);
+    }
+
+    /** Publishes the fingerprints of those secrets that the administrator has, and returns their texts by file name. */
+    static Map<String, String> exportSharedSecrets(Deployment deployment, Node.Kind kind) {
+        List<Path> files = listSharedSecrets(deployment, kind, Deployment.ADMINISTRATOR_NAME).stream()
                 .filter(Files::exists)
-                .forEach(file -> secrets.put(file.getFileName().toString(), PemCertificate.readText(file)));
+                .toList();
+        getFingerprints(deployment, kind).recordOrCheckSecrets(files);
+        Map<String, String> secrets = new TreeMap<>();
+        files.forEach(file -> secrets.put(file.getFileName().toString(), PemCertificate.readText(file)));
         return secrets;
     }
 

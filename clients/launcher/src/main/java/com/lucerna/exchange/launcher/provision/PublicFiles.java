@@ -22,7 +22,8 @@ import org.agrona.IoUtil;
 final class PublicFiles {
     static final Pattern PATH = Pattern.compile(
             "ca\\.pem|(lucerna|settings|history|registry-mirror|(cluster|archive)-[0-9]+)\\.toml|cluster-[0-9]+\\.retired|"
-                    + PinnedKeys.DIRECTORY_NAME + "/" + PinnedKeys.NAME_PATTERN);
+                    + "(api|wallet)-master\\.fingerprints|" + PinnedKeys.DIRECTORY_NAME + "/"
+                    + PinnedKeys.NAME_PATTERN);
 
     private PublicFiles() {}
 

@@ -1,0 +1,68 @@
+package com.lucerna.exchange.config;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A public file with a hash of each valid value of a shared secret, by which a server recognizes another exchange's secret or
+ * a retired one. A deployment of release 0.1.0 has no such file.
+ */
+public record SecretFingerprints(Path file) {
+    private static final String HASH_TAG = "lucerna.secret-fingerprint.v1";
+
+    public static SecretFingerprints forApiSecrets(Deployment deployment) {
+        return new SecretFingerprints(deployment.directory().resolve("api-master.fingerprints"));
+    }
+
+    public static SecretFingerprints forWalletSecret(Deployment deployment) {
+        return new SecretFingerprints(deployment.directory().resolve("wallet-master.fingerprints"));
+    }
+
+    /** Returns the secret in {@code secretFile}, and throws if the fingerprint file exists and does not list it. */
+    public byte[] readSecret(Path secretFile) {
+        byte[] secret = SecretFiles.readSecret(secretFile);
+        try {
+            if (Files.exists(file) && !Files.readString(file).contains(computeFingerprint(secret))) {
+                throw new UserInputException(secretFile + " has fingerprint=" + computeFingerprint(secret) + ", which "
+                        + file + " does not list: one of the two files is outdated or belongs to another exchange");
+            }
+        } catch (IOException exception) {
+            throw new UserInputException("cannot read " + file + ": " + exception, exception);
+        }
+        return secret;
+    }
+
+    /** Lists the secrets in {@code secretFiles} if there is no fingerprint file yet, and otherwise checks them. */
+    public void recordOrCheckSecrets(List<Path> secretFiles) {
+        List<byte[]> secrets = secretFiles.stream().map(this::readSecret).toList();
+        if (!secrets.isEmpty() && !Files.exists(file)) {
+            replaceFingerprints(secrets);
+        }
+    }
+
+    void replaceFingerprints(List<byte[]> secrets) {
+        DurableFiles.replaceFile(
+                file,
+                secrets.stream()
+                        .map(secret -> computeFingerprint(secret) + "\n")
+                        .collect(Collectors.joining()),
+                DurableFiles.Access.PUBLIC);
+    }
+
+    private static String computeFingerprint(byte[] secret) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(HASH_TAG.getBytes(StandardCharsets.US_ASCII));
+            return HexFormat.of().formatHex(digest.digest(secret));
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+}
