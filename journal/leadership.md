@@ -29,6 +29,8 @@ engine does not look like a slow leader.
 | A session that moved restarted the gateway's 800 ms for its requests | Seed 4070, no answer in 1 s | The SDK reports them as unknown itself |
 | The SDK reported a window full of unknown outcomes as `NO_MAJORITY` under overload | Reading, after run 1 had 555,290 such refusals | `OutcomeUnknown` says whether the gateway is cut off |
 | The leader timeout halved after 5 s without a silence of 25 ms | Run 1: one election without a fault in 460 s | A silence of 14 ms bars it for 7 to 25 s. Run 2 had none in 250 s, which is too short to prove a difference |
+| A handover waited until the successor had every entry, which a badly capped leader could not send | Seed 1224, a gap of 2,378 ms | After one timeout the successor campaigns anyway. This came after the runs below |
+| One silent shard of 16 caused a handover without a fault | A run on 29 machines | A partial loss must last 200 ms longer. This came after the runs below |
 | One lag sample let a new cluster with 400 ms syncs take over | `UpgradeTest`, 9 of 40 seeds | The lag must have stayed under the limit |
 
 ## Three leaders in 220 ms

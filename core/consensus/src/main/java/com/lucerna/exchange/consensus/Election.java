@@ -83,7 +83,7 @@ final class Election {
         if (tryBecomeLeader()) {
             return 1;
         }
-        if (nowNs >= deadlineNs && canCampaign()) {
+        if (nowNs >= deadlineNs && canCampaign() && !state.isAbstaining()) {
             startPreVote();
             return 1;
         }

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 /** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
 final class LeadershipMonitor {
     private static final int ELECTION_TIMEOUTS_PER_STALL = 5;
-    private static final int MAX_ELECTION_TIMEOUTS_PER_TRANSFER = 7;
     private static final String RESIGNATION_REASON = "was stopping or had no state";
 
     private final NodeState state;
@@ -16,9 +15,7 @@ final class LeadershipMonitor {
     private long logHealthyNs;
     private long lastDurableIndex;
     private @Nullable FollowerProgress successor;
-    private long successorMatchIndex;
     private String transferReason = "";
-    private long transferLimitNs;
     private long transferDeadlineNs;
     private boolean isSuccessorNotified;
     private boolean mustStepDown;
@@ -44,10 +41,9 @@ final class LeadershipMonitor {
     void startTransfer(int successorId, String reason) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
-            transferDeadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
+            transferDeadlineNs = state.getNowNs() + 2 * state.getElectionTimeoutNs();
             isSuccessorNotified = false;
             transferReason = reason;
-            transferLimitNs = state.getNowNs() + MAX_ELECTION_TIMEOUTS_PER_TRANSFER * state.getElectionTimeoutNs();
         }
     }
 
@@ -74,15 +70,10 @@ final class LeadershipMonitor {
         }
         checkLogHealth(nowNs);
         if (successor != null) {
-            // A slow leader needs longer than a timeout to send the entries that the successor lacks.
-            if (successor.matchIndex != successorMatchIndex) {
-                successorMatchIndex = successor.matchIndex;
-                transferDeadlineNs = Math.min(transferLimitNs, nowNs + state.getElectionTimeoutNs());
-            }
             if (nowNs >= transferDeadlineNs) {
                 successor = null;
                 state.setTransferReason(null);
-            } else if (!isSuccessorNotified && successor.matchIndex == state.log.getLastIndex()) {
+            } else if (!isSuccessorNotified && isSuccessorDue(successor, nowNs)) {
                 isSuccessorNotified = true;
                 state.setTransferReason(transferReason);
                 outbox.sendStepDown(successor.nodeId, successor.nodeId);
@@ -91,6 +82,12 @@ final class LeadershipMonitor {
         if (nowNs - quorumContactNs > state.getElectionTimeoutNs() / 2 || (mustStepDown && successor == null)) {
             stepDown();
         }
+    }
+
+    /** A slow leader may need seconds to send what its successor lacks. The election then decides whose log suffices. */
+    private boolean isSuccessorDue(FollowerProgress follower, long nowNs) {
+        return follower.matchIndex == state.log.getLastIndex()
+                || nowNs >= transferDeadlineNs - state.getElectionTimeoutNs();
     }
 
     /** The followers can commit without the leader's disk, but only until its write buffer is full. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeState {
     private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 10;
     private static final int ELECTION_TIMEOUTS_PER_FAILOVER = 4;
+    private static final int ELECTION_TIMEOUTS_PER_ABSTENTION = 3;
 
     final RaftConfig config;
     final RaftLog log;
@@ -39,6 +40,7 @@ final class NodeState {
     private boolean isLeaderConnected;
     private String leaderChangeReason = "this operator started";
     private @Nullable String transferReason;
+    private long abstentionEndNs;
     private long leaderContactNs;
     private int activeVoterMask;
 
@@ -216,12 +218,20 @@ final class NodeState {
 
     private void recordElectionStart() {
         if (transferReason != null) {
+            abstentionEndNs = nowNs
+                    + ELECTION_TIMEOUTS_PER_ABSTENTION
+                            * config.electionTimeout().toNanos();
             recordLeaderLoss(transferReason);
         } else if (hasLiveLeader()) {
             recordLeaderLoss("was succeeded while in contact with this operator");
         } else {
             recordLeaderLoss("was silent for silenceMs=" + TimeUnit.NANOSECONDS.toMillis(getLeaderSilenceNs()));
         }
+    }
+
+    /** Returns whether this node has just handed over. With the longest log, it would win the election again. */
+    boolean isAbstaining() {
+        return nowNs < abstentionEndNs;
     }
 
     String getLeaderChangeReason() {

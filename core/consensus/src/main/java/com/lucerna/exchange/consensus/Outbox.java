@@ -176,7 +176,10 @@ final class Outbox {
         switch (templateId) {
             case HeartbeatEncoder.TEMPLATE_ID, HeartbeatReplyEncoder.TEMPLATE_ID ->
                 transport.sendControl(peerId, message, 0, length);
-            case VoteRequestEncoder.TEMPLATE_ID, VoteReplyEncoder.TEMPLATE_ID, PreVoteReplyEncoder.TEMPLATE_ID -> {
+            case StepDownEncoder.TEMPLATE_ID,
+                    VoteRequestEncoder.TEMPLATE_ID,
+                    VoteReplyEncoder.TEMPLATE_ID,
+                    PreVoteReplyEncoder.TEMPLATE_ID -> {
                 transport.sendControl(peerId, message, 0, length);
                 transport.send(peerId, message, 0, length);
             }

@@ -235,4 +235,17 @@ class ElectionTest {
             assertThat(cluster.findLeader()).isEqualTo(leaderId);
         }
     }
+
+    @Test
+    void handsOverWhileEntriesAreStuckOnDataLinks() {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        int successorId = cluster.getPeer(leaderId, 1);
+        cluster.dataDelayMs = 5000;
+        cluster.propose(leaderId);
+
+        cluster.getRaft(leaderId).transferLeadership(successorId, "was slow");
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() == successorId)).isLessThan(125);
+    }
 }

@@ -44,7 +44,7 @@ final class SuccessorChooser {
         unreachedNs = addEvidence(unreachedNs, widerId, elapsedNs);
         slowNs = addEvidence(slowNs, fasterId, elapsedNs);
 
-        if (widerId != RaftNode.NO_NODE && unreachedNs > getRequiredUnreachedNs(peers[widerId])) {
+        if (widerId != RaftNode.NO_NODE && unreachedNs > getRequiredUnreachedNs(own, peers[widerId])) {
             return new Choice(
                     widerId,
                     "reached shardCount=%d, and operator id=%d reached shardCount=%d"
@@ -69,8 +69,11 @@ final class SuccessorChooser {
      * Every operator misses a failed gateway, but their reports of that are up to two status intervals apart. If the peer is
      * slow too, or was as the leader, this operator's silence is probably a stall of the kind that the peer has as well.
      */
-    private long getRequiredUnreachedNs(Fitness peer) {
-        return 2 * ServingStatus.INTERVAL_NS
+    private long getRequiredUnreachedNs(Fitness own, Fitness peer) {
+        // A few silent connections may each be waiting for a retransmission.
+        long retransmissionNs = 2 * own.reachedShardCount() > peer.reachedShardCount() ? 2 * timeoutNs : 0;
+        return retransmissionNs
+                + 2 * ServingStatus.INTERVAL_NS
                 + timeoutNs / 2
                 + 16 * Math.max(0, peer.getExpectedDelayNs() - timeoutNs / 4);
     }

@@ -14,7 +14,7 @@ class SuccessorChooserTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
             equal operators,                        8,   5, true,  8,   5,   0,   -1
-            one missing shard,                      7,   5, true,  8,   5,   0,  160
+            one missing shard,                      7,   5, true,  8,   5,   0,  360
             peer that cannot lead,                  0, 500, false, 8,   5,   0,   -1
             slow leader,                            8,  31, true,  8,   5,   0,  710
             delay within the margin,                8,  30, true,  8,   5,   0,   -1
