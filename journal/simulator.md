@@ -67,6 +67,7 @@ since two cannot certify one. Resetting the log to empty was rejected on paper: 
 | c0b2c9d | 4,000 of `SINGLE_FAULTS` from 620000 | 1: 621306, above |
 | 5153238, 1791780 | 404 and 216, both stopped early | 0 |
 | 726ffe2 | 600 from 650000 | 0 |
+| 382b2d0 | 1,316 from 730000 | 0 |
 
 The earlier faults appeared in about one seed of 6,000, so these sweeps alone do not show that they are gone. The scripts
 for them in `RollbackTest`, `KnownFailuresTest` and `RecoveryTest` fail on the code before the fixes.
