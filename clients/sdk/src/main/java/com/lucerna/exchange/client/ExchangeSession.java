@@ -63,12 +63,14 @@ public final class ExchangeSession {
     private boolean isClosed;
     private boolean isFlushScheduled;
 
-    /** Whether the last unknown outcome came from a gateway that still reached a leader. */
+    /** Whether the last unknown outcome had another cause than a gateway without a leader. */
     private boolean isClusterSlow;
+
+    /** Whether this session has reported a request as unknown by itself, and has had no reply since. */
+    private boolean isReplyOverdue;
 
     private int accountId;
     private long logTimeOffsetMs;
-    private long loginTimeMs;
     private long lastSendMs;
     private long lastReceiveMs;
     /** The later of the last reply received and the last time at which the gateway owed no reply. */
@@ -276,7 +278,7 @@ public final class ExchangeSession {
     }
 
     private boolean isAwaitingReply() {
-        return requests.isAwaitingReply() || !reads.isEmpty();
+        return requests.isAwaitingReply() || isReplyOverdue || !reads.isEmpty();
     }
 
     void flush() {
@@ -307,8 +309,7 @@ public final class ExchangeSession {
                 requests.refuseUnsent(
                         nowMs - options.holdTimeoutMs(), sequence -> listener.onRefused(sequence, refusal, 0));
             }
-            // A gateway times a resent request from its new arrival, which is too late for P10.
-            requests.reportSentAsUnknown(Math.min(loginTimeMs - 1, nowMs - options.holdTimeoutMs()));
+            reportOverdueRequests(nowMs);
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
             }
@@ -316,6 +317,17 @@ public final class ExchangeSession {
                 codecs.sendMessage(link, codecs.writer.begin(codecs.heartbeat));
                 scheduleFlush();
             }
+        }
+    }
+
+    /**
+     * A gateway times a request from when it reads it, which is too late for P10 after a resend or in a paced burst. The
+     * added eighth lets the gateway's own answer, which may be a refusal, arrive first.
+     */
+    private void reportOverdueRequests(long nowMs) {
+        if (requests.reportSentAsUnknown(nowMs - options.holdTimeoutMs() - options.holdTimeoutMs() / 8)) {
+            isReplyOverdue = true;
+            isClusterSlow = true;
         }
     }
 
@@ -336,7 +348,7 @@ public final class ExchangeSession {
             return;
         }
         accountId = reply.accountId();
-        loginTimeMs = group.getNowMs();
+        isReplyOverdue = false;
         lastReceiveMs = group.getNowMs();
         silenceStartMs = lastReceiveMs;
         logTimeOffsetMs = reply.timeMs() - lastReceiveMs;
@@ -368,6 +380,7 @@ public final class ExchangeSession {
         // A gateway that cannot hear this client still sends heartbeats and stream notices.
         if (templateId != HeartbeatDecoder.TEMPLATE_ID && templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
             silenceStartMs = lastReceiveMs;
+            isReplyOverdue = false;
         }
         switch (templateId) {
             case ResultDecoder.TEMPLATE_ID -> {

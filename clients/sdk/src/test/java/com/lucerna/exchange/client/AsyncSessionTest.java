@@ -99,6 +99,20 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void reportsUnreadRequestAsUnknownAndStillReplacesSilentGateway() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 10);
+        var result = submitCancels(101).getFirst();
+
+        advanceTime(850);
+        assertThat(result).isNotDone();
+        advanceTime(100);
+        assertThat(result.exceptionNow()).isInstanceOf(ExchangeException.OutcomeUnknown.class);
+        assertThat(link.isOpen()).isTrue();
+        advanceTime(1_200);
+        assertThat(link.isOpen()).isFalse();
+    }
+
+    @Test
     void spreadsTheSessionsOfAFailedGatewayOverAllOthers() {
         List<InetSocketAddress> gateways = Stream.of("w", "x", "y", "z")
                 .map(host -> InetSocketAddress.createUnresolved(host, 1))

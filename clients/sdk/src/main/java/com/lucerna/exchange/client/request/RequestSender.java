@@ -96,15 +96,18 @@ public final class RequestSender {
         return true;
     }
 
-    /** Reports the sent requests submitted up to {@code submitTimeMs} as unknown. */
-    public void reportSentAsUnknown(long submitTimeMs) {
+    /** Reports the sent requests submitted up to {@code submitTimeMs} as unknown, and returns whether there were any. */
+    public boolean reportSentAsUnknown(long submitTimeMs) {
+        boolean hasReported = false;
         for (long sequence = window.getFirstSequence();
                 awaitedCount > 0 && sequence <= highestSentSequence;
                 sequence++) {
             if (window.getState(sequence) == State.SENT && window.getSubmitTimeMs(sequence) <= submitTimeMs) {
                 handleUnknown(sequence);
+                hasReported = true;
             }
         }
+        return hasReported;
     }
 
     /** Refuses the requests submitted up to {@code submitTimeMs} that were never sent. */
