@@ -101,7 +101,7 @@ These are listed by their author, for a check by someone else.
 
 ## The fourth check
 
-Another model, which wrote none of them, read every change since 864b79d to a test, simulator check or audit check that
+Another model, which wrote none of them, read every change from 864b79d to bb49b4a of a test, simulator check or audit check that
 existed then. Its verdicts are model-labelled. The two repairs are its own, and nobody else has checked them.
 
 | Change | Verdict |
@@ -120,3 +120,8 @@ existed then. Its verdicts are model-labelled. The two repairs are its own, and 
 | `LinkFuzzTest`, `SnapshotRestoreTest`, `WithdrawalTest`, `ElectionTest`, `OutageRunbookTest` | Stricter |
 | `SliceCounterTest`, `FillHistoryTest`, and one case each of `InputValidatorTest` and `EpollNetworkTest` | Deleted with their code |
 | `DeploymentBuilderTest` | No fault test. It no longer checks that a remote operator's first log is not preallocated |
+| `EvidenceCollector` skips the sums over all clients when a load worker is lost | As strict: the report lists P2 as unchecked, as it did for a missing result |
+| `SuccessorChooserTest`, which is newer, expects a handover for one missing shard after 360 ms in place of 160 | It follows a changed policy, with an exact value. No limit of a fault test changed |
+
+Both repairs can fail. `CatchUpTargetTest` does when each save renews the wait again, and the commit check reports the
+revoked commits of `RollbackTest` when their exemption is removed.
