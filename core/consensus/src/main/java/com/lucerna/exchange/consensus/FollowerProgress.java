@@ -35,6 +35,7 @@ final class FollowerProgress {
     long lastReplyNs;
     long nextHeartbeatNs;
     long nextControlHeartbeatNs;
+    int unansweredHeartbeatCount;
     long sentCommitIndex;
     long sentDurableIndex;
 
@@ -57,6 +58,7 @@ final class FollowerProgress {
         nextIndex = newNextIndex;
         sentCommitIndex = 0;
         sentDurableIndex = 0;
+        unansweredHeartbeatCount = 0;
         window.clear();
     }
 

@@ -10,6 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The leader's side of log replication (Raft §5.3, §5.4.2), and the admission of recovering followers. */
 final class LeaderReplication {
+    /** The second lets TCP detect the loss of the first. More would congest the control link of a capped leader. */
+    private static final int MAX_UNANSWERED_HEARTBEATS = 2;
+
     private static final int REJOIN_PAYLOAD_BYTES = Long.BYTES + Integer.BYTES;
 
     private final NodeState state;
@@ -95,7 +98,16 @@ final class LeaderReplication {
     /** A late reply may wait behind entries or a lost packet, or its request did. Neither means that a node has failed. */
     private void sendControlHeartbeat(FollowerProgress follower, int activeVoterMask) {
         long nowNs = state.getNowNs();
-        if (nowNs - follower.lastReplyNs > 2 * state.heartbeatIntervalNs && nowNs >= follower.nextControlHeartbeatNs) {
+        if (nowNs - follower.nextControlHeartbeatNs > 4 * state.getElectionTimeoutNs()) {
+            // None was needed for a while, and a follower ignores those that precede the first request of a term.
+            follower.unansweredHeartbeatCount = 0;
+        }
+        long backoffNs =
+                follower.unansweredHeartbeatCount < MAX_UNANSWERED_HEARTBEATS ? 0 : 2 * state.getElectionTimeoutNs();
+        if (nowNs - follower.lastReplyNs > 2 * state.heartbeatIntervalNs
+                && nowNs >= follower.nextControlHeartbeatNs + backoffNs) {
+            follower.unansweredHeartbeatCount =
+                    Math.min(MAX_UNANSWERED_HEARTBEATS, follower.unansweredHeartbeatCount + 1);
             follower.nextControlHeartbeatNs = nowNs + state.heartbeatIntervalNs;
             outbox.sendHeartbeat(follower.nodeId, activeVoterMask);
         }
@@ -103,6 +115,7 @@ final class LeaderReplication {
 
     void onHeartbeatReply(int nodeId, long incarnation) {
         FollowerProgress follower = getFollower(nodeId);
+        follower.unansweredHeartbeatCount = Math.max(0, follower.unansweredHeartbeatCount - 1);
         if (follower.incarnation == incarnation && follower.canFollow) {
             follower.lastReplyNs = state.getNowNs();
         }

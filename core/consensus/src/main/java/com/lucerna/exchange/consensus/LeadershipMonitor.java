@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
 final class LeadershipMonitor {
     private static final int ELECTION_TIMEOUTS_PER_STALL = 5;
+    private static final int MAX_ELECTION_TIMEOUTS_PER_CATCH_UP = 7;
     private static final String RESIGNATION_REASON = "was stopping or had no state";
 
     private final NodeState state;
@@ -16,6 +17,8 @@ final class LeadershipMonitor {
     private long lastDurableIndex;
     private @Nullable FollowerProgress successor;
     private String transferReason = "";
+    private long transferStartNs;
+    private long initialMatchIndex;
     private long transferDeadlineNs;
     private boolean isSuccessorNotified;
     private boolean mustStepDown;
@@ -41,7 +44,8 @@ final class LeadershipMonitor {
     void startTransfer(int successorId, String reason) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
-            transferDeadlineNs = state.getNowNs() + 2 * state.getElectionTimeoutNs();
+            transferStartNs = state.getNowNs();
+            initialMatchIndex = successor == null ? 0 : successor.matchIndex;
             isSuccessorNotified = false;
             transferReason = reason;
         }
@@ -70,11 +74,12 @@ final class LeadershipMonitor {
         }
         checkLogHealth(nowNs);
         if (successor != null) {
-            if (nowNs >= transferDeadlineNs) {
+            if (isSuccessorNotified && nowNs >= transferDeadlineNs) {
                 successor = null;
                 state.setTransferReason(null);
             } else if (!isSuccessorNotified && isSuccessorDue(successor, nowNs)) {
                 isSuccessorNotified = true;
+                transferDeadlineNs = nowNs + state.getElectionTimeoutNs();
                 state.setTransferReason(transferReason);
                 outbox.sendStepDown(successor.nodeId, successor.nodeId);
             }
@@ -84,10 +89,20 @@ final class LeadershipMonitor {
         }
     }
 
-    /** A slow leader may need seconds to send what its successor lacks. The election then decides whose log suffices. */
+    /**
+     * A successor that lacks entries may lose its election, so it gets them first if their pace so far allows. A slow leader
+     * may need seconds for that, and the election then decides whose log suffices.
+     */
     private boolean isSuccessorDue(FollowerProgress follower, long nowNs) {
-        return follower.matchIndex == state.log.getLastIndex()
-                || nowNs >= transferDeadlineNs - state.getElectionTimeoutNs();
+        long lastIndex = state.log.getLastIndex();
+        if (follower.matchIndex == lastIndex) {
+            return true;
+        }
+        double timeoutCount = (double) (nowNs - transferStartNs)
+                / state.config.electionTimeout().toNanos();
+        double receivedShare =
+                (double) (follower.matchIndex - initialMatchIndex) / Math.max(1, lastIndex - initialMatchIndex);
+        return timeoutCount >= Math.max(1, receivedShare * MAX_ELECTION_TIMEOUTS_PER_CATCH_UP);
     }
 
     /** The followers can commit without the leader's disk, but only until its write buffer is full. */

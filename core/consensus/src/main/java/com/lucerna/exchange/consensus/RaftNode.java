@@ -123,7 +123,7 @@ public interface RaftNode {
 
     /**
      * On the leader, stops proposals and hands over to {@code peerId} or, for {@link #NO_NODE}, to the most up-to-date
-     * voter. It campaigns once it has every entry, or after one election timeout. Proposals resume after two.
+     * voter. It campaigns once it has every entry, or gets them too slowly. Proposals resume a timeout later.
      *
      * @param reason continues the sentence "leader id=N", for {@link #getLeaderChangeReason()}
      */

@@ -36,13 +36,12 @@ final class SuccessorChooser {
     @Nullable
     Choice chooseSuccessor(Fitness own, Fitness[] peers, long elapsedNs) {
         int widerId = findBest(peers, peer -> reachesMore(peer, own));
-        int fasterId = findBest(
-                peers,
-                peer -> peer.reachedShardCount() >= own.reachedShardCount()
-                        && isMuchSlower(own.serviceDelayNs(), peer.serviceDelayNs())
-                        && !isMuchSlower(peer.failedDelayNs(), peer.serviceDelayNs()));
+        Predicate<Fitness> isFaster = peer -> isMuchSlower(own.serviceDelayNs(), peer.serviceDelayNs())
+                && !isMuchSlower(peer.failedDelayNs(), peer.serviceDelayNs());
+        int fasterId = findBest(peers, isFaster.and(peer -> peer.reachedShardCount() >= own.reachedShardCount()));
         unreachedNs = addEvidence(unreachedNs, widerId, elapsedNs);
-        slowNs = addEvidence(slowNs, fasterId, elapsedNs);
+        // Peers report a restarted gateway later than this operator counts it, which must not delay the evidence.
+        slowNs = addEvidence(slowNs, findBest(peers, isFaster), elapsedNs);
 
         if (widerId != RaftNode.NO_NODE && unreachedNs > getRequiredUnreachedNs(own, peers[widerId])) {
             return new Choice(
@@ -50,7 +49,7 @@ final class SuccessorChooser {
                     "reached shardCount=%d, and operator id=%d reached shardCount=%d"
                             .formatted(own.reachedShardCount(), widerId, peers[widerId].reachedShardCount()));
         }
-        if (fasterId != RaftNode.NO_NODE && slowNs > 7 * timeoutNs) {
+        if (fasterId != RaftNode.NO_NODE && slowNs > getRequiredSlowNs(own, peers[fasterId])) {
             return new Choice(
                     fasterId,
                     "had serviceDelayMs=%d, and operator id=%d had serviceDelayMs=%d"
@@ -76,6 +75,12 @@ final class SuccessorChooser {
                 + 2 * ServingStatus.INTERVAL_NS
                 + timeoutNs / 2
                 + 16 * Math.max(0, peer.getExpectedDelayNs() - timeoutNs / 4);
+    }
+
+    /** The handover itself waits in the leader's queues, so it must start sooner the longer they are. */
+    private long getRequiredSlowNs(Fitness own, Fitness peer) {
+        long excessNs = own.serviceDelayNs() - 2 * peer.getExpectedDelayNs() - timeoutNs;
+        return Math.clamp(7 * timeoutNs - excessNs, 3 * timeoutNs, 7 * timeoutNs);
     }
 
     /** An operator that has just handed over gets leadership back only for a large gain, or overload would rotate it. */

@@ -17,6 +17,7 @@ class SuccessorChooserTest {
             one missing shard,                      7,   5, true,  8,   5,   0,  360
             peer that cannot lead,                  0, 500, false, 8,   5,   0,   -1
             slow leader,                            8,  31, true,  8,   5,   0,  710
+            very slow leader,                       8, 900, true,  8,   5,   0,  310
             delay within the margin,                8,  30, true,  8,   5,   0,   -1
             quick peer with fewer shards,           8, 500, true,  7,   5,   0,   -1
             peer that was slow as the leader,       7, 900, true,  8,   5, 100,   -1

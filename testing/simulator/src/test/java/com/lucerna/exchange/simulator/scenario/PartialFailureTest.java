@@ -113,6 +113,22 @@ class PartialFailureTest {
         });
     }
 
+    @ParameterizedTest(name = "operatorCount={0}")
+    @ValueSource(ints = {3, 5})
+    void leaderHandsOverAlthoughItsQueueNeverDrains(int operatorCount) {
+        assertPasses(operatorCount, 20_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            // Less than its heartbeats and probes take.
+            Runnable repair = leader.capLink(3_000L * operatorCount);
+
+            simulation.runForMs(2_500);
+
+            assertThat(getLeader(simulation)).isNotEqualTo(leader);
+            simulation.checkGap(Promise.P8, "a capped link", 1_000);
+            repair.run();
+        });
+    }
+
     @ParameterizedTest(name = "isLinkCapped={0}")
     @CsvSource({"true, 2", "false, 0"})
     void leadershipSettlesWhenEveryOperatorIsSlow(boolean isLinkCapped, int maxChangeCount) {
