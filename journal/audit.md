@@ -129,3 +129,31 @@ and 310 ms from there to the gateways' switch. Undisturbed handoffs took 136 to 
 clusters, where the same case took 251 ms. I took the cause to be the 90 JVMs on 32 cores, and changed neither the system nor
 the test; the 8-cluster run was not repeated. The snapshots of the handoff epoch are saved during these steps and compete with
 them. Holding them back until `COMMIT` was not tried.
+
+## The audit of rules version 3
+
+A model that had written none of the product compared the manual with the audit again. The audit had no REST order, no history
+read during a fault, and no fault of the archive alone, and now has all three. New planted bugs: `release-before-commit` (P1),
+`rest-retry-executed-twice` (P2) and `stale-history-read` (P4). Other work kept the load average at 35 to 190.
+
+| Finding | Found by | Fix |
+| --- | --- | --- |
+| A REST retry with equal terms got the final error -4116 whenever the read of its original was refused | The REST clients, in two of three clusters within two minutes | It is -1007 unless the read succeeds or the key may not read |
+| A burst had no answer for 1.2 s (P10). The gateway paced it, and its 800 ms start when it reads a request | Simulator seed 500413 | The SDK reports every sent request as unknown after 900 ms, and still replaces a silent gateway. This replaces a rule for resends alone |
+| A leader whose link was capped at 20 to 36 kB/s never completed its handover: gaps of 1.1 to 1.7 s (P8) | Seeds 501522, 502116, 502128, 503411, 503778 and 504045 of `SINGLE_FAULTS` | Below |
+| Four clusters of the audit took 75 GB, and the kernel killed two processes. Without `-Xms`, ZGC allocates 1/64 of the memory in each JVM | The first run | `-Xms128m` |
+
+Steps for the capped leader, with the seeds that passed:
+
+| Change | Result |
+| --- | --- |
+| Decide sooner when the delay is long | Seed 501522 still failed |
+| Also send the notice right behind the last entry | The same. I had assumed one queue for the host, but each connection has its own |
+| Only send the notice on the control link after one timeout | 0 of 6: heartbeats every 10 ms had congested that link too |
+| That, the earlier decision, and at most 4 unanswered heartbeats | 5 of 6. With every operator capped, successors one entry short lost elections: 5 terms for 3 handovers |
+| Also wait for a successor that will catch up within 7 timeouts, and at most 2 heartbeats | 6 of 6, gaps of at most 711 ms; 2 terms with every operator capped |
+
+| Run, without `--timing` | Faults | Acknowledged | Outcome |
+| --- | --- | --- | --- |
+| Seeds 101-103 | 22 | 234,813 | The REST finding in two clusters |
+| Seeds 102-103, after its fix | 48 | 448,412 | **Seed 102 completed no handoff in 120 s**, and so had no final checks. At a load average of 180 green lagged by 600 to 800 ms, or the announcement came too late, and blue aborted each attempt as documented |
