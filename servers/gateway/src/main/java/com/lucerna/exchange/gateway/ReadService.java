@@ -283,7 +283,9 @@ final class ReadService {
         for (int count = retryQueue.size(); count > 0; count--) {
             PendingRead pending = retryQueue.removeFirst();
             pending.isRetryScheduled = false;
-            if (readsByQueryId.containsKey(pending.queryId)) {
+            // The leader may have answered meanwhile. ArchiveLinks then does the retries of a history read.
+            boolean isAtArchive = pending.historyQuery != null && pending.minPosition != AWAITING_LEADER;
+            if (readsByQueryId.containsKey(pending.queryId) && !isAtArchive) {
                 sendQuery(pending);
             }
         }
