@@ -16,8 +16,6 @@ import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import com.lucerna.exchange.volume.Volume;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,9 +38,7 @@ class ForeignDiskTest {
 
     @BeforeEach
     void extractArchive() throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(RecordedDataTest.ARCHIVE)) {
-            copyFiles(archive.getPath("/"), directory.resolve("recorded"));
-        }
+        RecordedDataTest.extractArchive(RecordedDataTest.RELEASED_RULES_VERSION, directory.resolve("recorded"));
         recorded = Deployment.load(directory.resolve("recorded"));
         writeSmallSettings(recorded.directory());
     }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.system.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -21,13 +22,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens a log, a snapshot and a registry database that an earlier build wrote. A failure means that this build cannot
  * take over from that one. docs/replay.md says when and how to regenerate the archive.
  */
 class RecordedDataTest {
-    static final Path ARCHIVE = Path.of("src/test/resources/recorded-exchange.zip");
+    static final int RELEASED_RULES_VERSION = 2;
     static final int BUYER_ID = 11;
     static final long WITHDRAWN_AMOUNT = 12_500_000;
 
@@ -37,23 +40,25 @@ class RecordedDataTest {
     private Path backup;
 
     @BeforeEach
-    void extractArchive() throws IOException {
+    void extractReleasedArchive() throws IOException {
         backup = directory.resolve("backup");
-        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
-            copyFiles(archive.getPath("/"), directory);
-        }
+        extractArchive(RELEASED_RULES_VERSION, directory);
     }
 
-    @Test
-    void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal() {
-        String output =
-                CommandRun.runCommand(directory, "replay", backup, "--offline").expectSuccess();
+    @ParameterizedTest
+    @ValueSource(ints = {RELEASED_RULES_VERSION, RulesVersion.CURRENT})
+    void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal(int rulesVersion, @TempDir Path recording)
+            throws IOException {
+        extractArchive(rulesVersion, recording);
+        String output = CommandRun.runCommand(recording, "replay", recording.resolve("backup"), "--offline")
+                .expectSuccess();
 
-        try (StoredRegistry stored = RegistryMigrationTest.openRegistry(directory)) {
+        try (StoredRegistry stored = RegistryMigrationTest.openRegistry(recording)) {
             Registry registry = stored.getRegistry();
             Checkpoint latest = registry.findLatestCheckpoint().orElseThrow().checkpoint();
+            assertThat(latest.rulesVersion()).isEqualTo(rulesVersion);
             assertThat(output).contains("status=loaded", "state_digest=" + latest.stateDigest() + " status=reproduced");
-            assertThat(CommandRun.runCommand(directory, "replay", directory.resolve("genesis-backup"), "--offline")
+            assertThat(CommandRun.runCommand(recording, "replay", recording.resolve("genesis-backup"), "--offline")
                             .expectSuccess())
                     .contains("state_digest=" + latest.stateDigest() + " status=reproduced");
             assertThat(registry.claimWithdrawal(
@@ -127,6 +132,16 @@ class RecordedDataTest {
             return files.filter(file -> file.toString().endsWith(extension))
                     .findFirst()
                     .orElseThrow();
+        }
+    }
+
+    static Path getArchiveFile(int rulesVersion) {
+        return Path.of("src/test/resources/recorded-exchange-rules-" + rulesVersion + ".zip");
+    }
+
+    static void extractArchive(int rulesVersion, Path target) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(getArchiveFile(rulesVersion))) {
+            copyFiles(archive.getPath("/"), target);
         }
     }
 

@@ -14,8 +14,6 @@ import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.Registry;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -39,9 +37,7 @@ class RegistryMigrationTest {
 
     @BeforeEach
     void extractArchive() throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(RecordedDataTest.ARCHIVE)) {
-            RecordedDataTest.copyFiles(archive.getPath("/"), directory);
-        }
+        RecordedDataTest.extractArchive(RecordedDataTest.RELEASED_RULES_VERSION, directory);
         databaseFile = directory.resolve(SqliteRegistry.DATABASE_FILE_NAME);
         Files.createFile(directory.resolve("marker"));
     }
