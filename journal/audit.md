@@ -141,6 +141,7 @@ read during a fault, and no fault of the archive alone, and now has all three. N
 | A REST retry with equal terms got the final error -4116 whenever the read of its original was refused | The REST clients, in two of three clusters within two minutes | It is -1007 unless the read succeeds or the key may not read |
 | A burst had no answer for 1.2 s (P10). The gateway paced it, and its 800 ms start when it reads a request | Simulator seed 500413 | The SDK reports every sent request as unknown after 900 ms, and still replaces a silent gateway. This replaces a rule for resends alone |
 | A leader whose link was capped at 20 to 36 kB/s never completed its handover: gaps of 1.1 to 1.7 s (P8) | Seeds 501522, 502116, 502128, 503411, 503778 and 504045 of `SINGLE_FAULTS` | Below |
+| A restarted operator found its port taken. The port was one that the launcher reserves, and the audit divided the ports into other blocks | Seed 104, beside system tests | The audit uses the same blocks |
 | Four clusters of the audit took 75 GB, and the kernel killed two processes. Without `-Xms`, ZGC allocates 1/64 of the memory in each JVM | The first run | `-Xms128m` |
 
 Steps for the capped leader, with the seeds that passed:

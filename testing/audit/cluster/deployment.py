@@ -22,7 +22,8 @@ SHARDS_PER_GATEWAY = 2
 MAX_GENERATION = 4
 
 # Below the ephemeral range, so that no other socket takes the port of a stopped server.
-_PORT_BLOCKS = range(17_000, 32_000, 120)
+# They are the blocks of `lucerna init`, which reserves them in the same way.
+_PORT_BLOCKS = range(16_384, 32_640, 128)
 _PORTS_PER_OPERATOR = 5
 _ARCHIVE_PORT_COUNT = 2
 _MAX_OPERATOR_COUNT = 5
@@ -43,11 +44,12 @@ _COMMAND_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData"
 
 
 def _reserve_port_block() -> socket.socket:
-    """Returns a listener on the first port of a free block, which keeps other audits out of the block."""
+    """Returns a listener on the last port of a free block, which keeps other deployments out of the block."""
     for first_port in _PORT_BLOCKS:
         try:
-            reservation = socket.create_server(("127.0.0.1", first_port))
-            for port in range(first_port + 1, first_port + _PORT_BLOCKS.step):
+            last_port = first_port + _PORT_BLOCKS.step - 1
+            reservation = socket.create_server(("127.0.0.1", last_port))
+            for port in range(first_port, last_port):
                 socket.create_server(("127.0.0.1", port)).close()
         except OSError:
             continue
@@ -127,7 +129,7 @@ class Deployment:
         (self.directory / "settings.toml").write_text(_SETTINGS)
         options = {
             "--dir": self.directory,
-            "--base-port": self._reservation.getsockname()[1] + 1,
+            "--base-port": self._reservation.getsockname()[1] + 1 - _PORT_BLOCKS.step,
             "--epoch-s": EPOCH_S,
             "--operators": format_hosts(operator_count),
             "--gateways": format_hosts(GATEWAY_COUNT),
