@@ -157,3 +157,39 @@ Three full reference runs alternating with `baseline` (ca73ead): p99 2.02, 1.35 
 engine's fourth round lies between this and the second round's 1.69 to 1.93 ms, but so does a change of host, so the gain
 over that round is not established. `upgrade.toml`, once, with 52 s of steal: gap 40 ms and a catch-up of 929,000/s, against 38 ms
 and 1,064,000/s before. Still not measured: the cost of verification by itself, and a cluster with 20 GB of state.
+
+## Fourth round: after the seven changes
+
+[Early execution](execution-during-sync.md), [direct TLS records](tls-links.md), small risk scans and the market data tier
+have their own entries. With all of them, at 200,000/s on 16 million orders and 32 Zen 3 CPUs without steal, from the
+servers' histograms, in µs. The three switches of the next table were alternating in this run.
+
+| Stage | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| One sync | 198 | 360 | 623 |
+| Append to verified | 378 | 594 | 786 |
+| Gateway, request to result | 515 | 764 | 1,095 |
+| Client | 579 | | 1,210 |
+
+Each switch changed every 3 s, in all eight combinations, for 100 s. The figures are medians over the seconds, in ms.
+
+| Switch | p50 off / on | p99 off / on | Decision |
+| --- | --- | --- | --- |
+| The order port reads between two writes | 0.563 / 0.591 | 1.03 / 1.24 | I expected a gain of 30 µs. More and smaller reads make more entries, and lengthen each round of writes. Dropped |
+| A follower writes its acknowledgment before it hashes | 0.569 / 0.579 | 1.15 / 1.10 | Within noise, also in six shorter runs. Dropped |
+| A commit notice waits 200 µs for the next entry | 0.577 / 0.571 | 1.14 / 1.07 | A lower p50 in six runs of seven, by about 30 µs. It would delay handoffs and clusters of five, which execute at the commit. Dropped |
+| At least 70 µs between appends (the six shorter runs) | Mixed | Worse in five | Dropped |
+
+The first row showed that the order port is what saturates in a burst, so it got a second thread for the gateways with odd
+ids. Three alternating pairs, with 0.9 to 0.1 CPUs of steal:
+
+| Threads | Mean of gateway's latency less append to verified, µs | p99, ms |
+| --- | --- | --- |
+| One | 208, 182, 148 | 4.67, 4.19, 2.27 |
+| Two | 152, 127, 120 | 3.85, 2.86, 2.27 |
+
+The p99 follows the steal and decides nothing. The 28 to 56 µs are on the hop that changed, so the thread stays. It costs
+the leader one more CPU under load.
+
+At 1,200,000/s on that machine the p99 was 17.9 ms, and 12 ms of it lay between append and verified while syncs stayed at
+0.7 ms. The engine is now the limit, as predicted.

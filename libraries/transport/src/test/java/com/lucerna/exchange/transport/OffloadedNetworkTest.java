@@ -16,29 +16,53 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The agent has a real thread that only a wake-up unblocks, so a lost one fails these tests. */
+@ParameterizedClass
+@ValueSource(ints = {0, 1})
 class OffloadedNetworkTest {
     private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
-    private static final PeerIdentity GATEWAY = new PeerIdentity(Role.GATEWAY, 0, 1);
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final AgentLoop loop = new AgentLoop("sockets", failure::complete).setMaxBlockNs(TimeUnit.HOURS.toNanos(1));
-    private final OffloadedNetwork serverNetwork = new OffloadedNetwork(
-            loop.createNetwork(AUTHORITY.issueCredentials(new PeerIdentity(Role.OPERATOR, 1, 0))),
-            loop::wake,
-            () -> {});
-    private final Network clientNetwork = new EpollNetwork(AUTHORITY.issueCredentials(GATEWAY));
+    private final List<AgentLoop> loops = List.of(createLoop(), createLoop());
+    private final List<OffloadedNetwork> serverNetworks =
+            loops.stream().map(OffloadedNetworkTest::createServerNetwork).toList();
+    private final PeerIdentity gateway;
+    /** Only this one is polled, so a link on the other fails the tests. */
+    private final OffloadedNetwork serverNetwork;
+
+    private final Network clientNetwork;
     private final LinkRecorder server = new LinkRecorder();
     private final LinkRecorder client = new LinkRecorder();
     private Link clientLink;
     private Link serverLink;
 
+    OffloadedNetworkTest(int gatewayId) {
+        gateway = new PeerIdentity(Role.GATEWAY, 0, gatewayId);
+        serverNetwork = serverNetworks.get(gatewayId);
+        clientNetwork = new EpollNetwork(AUTHORITY.issueCredentials(gateway));
+    }
+
+    private AgentLoop createLoop() {
+        return new AgentLoop("sockets", failure::complete).setMaxBlockNs(TimeUnit.HOURS.toNanos(1));
+    }
+
+    private static OffloadedNetwork createServerNetwork(AgentLoop loop) {
+        return new OffloadedNetwork(
+                loop.createNetwork(AUTHORITY.issueCredentials(new PeerIdentity(Role.OPERATOR, 1, 0))),
+                loop::wake,
+                () -> {});
+    }
+
     @BeforeEach
     void openLink() {
         InetSocketAddress address = EpollNetworkTest.findFreeAddress();
-        serverNetwork.listen(address, LinkKind.INTERNAL, server);
-        loop.start(serverNetwork.getAgent());
+        serverNetworks.getFirst().listenWith(serverNetworks.getLast(), address, LinkKind.INTERNAL, server);
+        for (int index = 0; index < loops.size(); index++) {
+            loops.get(index).start(serverNetworks.get(index).getAgent());
+        }
         clientLink = clientNetwork.connect(address, LinkKind.INTERNAL, client);
         pollUntil(() -> clientLink.isOpen() && !server.links.isEmpty());
         serverLink = server.links.getFirst();
@@ -46,14 +70,14 @@ class OffloadedNetworkTest {
 
     @AfterEach
     void closeNetworks() {
-        loop.close();
+        loops.forEach(AgentLoop::close);
         clientNetwork.close();
         assertThat(failure).isNotDone();
     }
 
     @Test
     void echoesFramesOfAllSizesInOrder() {
-        assertThat(serverLink.getPeer()).isEqualTo(GATEWAY);
+        assertThat(serverLink.getPeer()).isEqualTo(gateway);
         server.onFrame = () -> sendFrame(serverLink, server.frames.getLast());
         var random = new SplittableRandom(1);
         List<byte[]> frames = new ArrayList<>();

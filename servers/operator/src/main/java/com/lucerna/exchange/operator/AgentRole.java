@@ -5,6 +5,8 @@ public enum AgentRole {
     CONSENSUS,
     /** Reads, decrypts, encrypts and writes for the consensus agent's links to the gateways. */
     ORDER_PORT,
+    /** The same for every second gateway, because one thread saturates in a burst. */
+    SECOND_ORDER_PORT,
     ENGINE,
     FEED,
     /** Blocks on the snapshot volume. */

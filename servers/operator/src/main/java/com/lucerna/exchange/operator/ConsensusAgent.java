@@ -31,13 +31,13 @@ final class ConsensusAgent implements Agent {
         reportUpdater = periodicReportUpdater;
         parts.electability.updateElectability();
         parts.peers.startListening();
-        parts.orderPort.startListening(parts.orderNetwork);
+        parts.orderPort.startListening(parts.orderNetworks);
     }
 
     @Override
     public int doWork() {
         long startNs = parts.clock.nanoTime();
-        int workCount = parts.network.poll() + parts.orderNetwork.poll();
+        int workCount = parts.network.poll() + parts.orderNetworks.poll();
         long nowNs = parts.clock.nanoTime();
         workCount += appendEntries(nowNs) + parts.raft.poll();
         workCount += executeEntries(nowNs);

@@ -22,6 +22,7 @@ import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.sequencer.OrderNetworks;
 import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.sequencer.OutputReleaser;
 import com.lucerna.exchange.operator.sequencer.Sequencer;
@@ -30,7 +31,6 @@ import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.transport.Network;
-import com.lucerna.exchange.transport.local.OffloadedNetwork;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.Set;
@@ -54,7 +54,7 @@ final class ConsensusParts {
     final @Nullable LogImporter importer;
     final SnapshotService snapshots;
     final Network network;
-    final OffloadedNetwork orderNetwork;
+    final OrderNetworks orderNetworks;
     final NanoClock clock;
     final RaftLog log;
     final Pipeline pipeline;
@@ -77,12 +77,12 @@ final class ConsensusParts {
             AgentRuntime runtime,
             OperatorLog operatorLog,
             UnaryOperator<Engine> engineDecorator,
-            OffloadedNetwork orderNetwork,
+            OrderNetworks orderNetworks,
             Pipeline pipeline,
             SnapshotService snapshots,
             RegistryFeed registry,
             AtomicBoolean isLogSpaceLow) {
-        this.orderNetwork = orderNetwork;
+        this.orderNetworks = orderNetworks;
         this.pipeline = pipeline;
         this.snapshots = snapshots;
         OperatorSettings settings = spec.settings();

@@ -8,6 +8,7 @@ import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.feed.FeedAgent;
+import com.lucerna.exchange.operator.sequencer.OrderNetworks;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.SnapshotAgent;
@@ -59,12 +60,11 @@ public final class OperatorNode {
                 checkpoints.registryAccess().registry(), runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS));
         var engine = new EngineAgent(
                 pipeline, feedQueries, runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS), runtime.metrics());
-        var orderNetwork = new OffloadedNetwork(
-                runtime.networkFactory().apply(AgentRole.ORDER_PORT),
-                runtime.getWaker(AgentRole.ORDER_PORT),
-                runtime.getWaker(AgentRole.CONSENSUS));
+        var orderNetworks = new OrderNetworks(
+                createOrderNetwork(runtime, AgentRole.ORDER_PORT),
+                createOrderNetwork(runtime, AgentRole.SECOND_ORDER_PORT));
         consensus = new ConsensusParts(
-                spec, runtime, log, engineDecorator, orderNetwork, pipeline, snapshots, registry, isLogSpaceLow);
+                spec, runtime, log, engineDecorator, orderNetworks, pipeline, snapshots, registry, isLogSpaceLow);
         var feed = new FeedAgent(
                 spec,
                 runtime.networkFactory().apply(AgentRole.FEED),
@@ -79,12 +79,18 @@ public final class OperatorNode {
         consensusAgent.startListening(reporter::updateReport);
         feed.startListening();
         agents.put(AgentRole.CONSENSUS, consensusAgent);
-        agents.put(AgentRole.ORDER_PORT, orderNetwork.getAgent());
+        agents.put(AgentRole.ORDER_PORT, orderNetworks.first().getAgent());
+        agents.put(AgentRole.SECOND_ORDER_PORT, orderNetworks.second().getAgent());
         agents.put(AgentRole.ENGINE, engine);
         agents.put(AgentRole.FEED, feed);
         agents.put(AgentRole.SNAPSHOT, snapshots);
         agents.put(AgentRole.REGISTRY, registry);
         agents.put(AgentRole.MEMORY, new MemoryAgent(engine));
+    }
+
+    private static OffloadedNetwork createOrderNetwork(AgentRuntime runtime, AgentRole role) {
+        return new OffloadedNetwork(
+                runtime.networkFactory().apply(role), runtime.getWaker(role), runtime.getWaker(AgentRole.CONSENSUS));
     }
 
     private static SnapshotAgent createSnapshotAgent(

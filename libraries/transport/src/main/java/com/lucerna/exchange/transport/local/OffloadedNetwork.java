@@ -51,9 +51,20 @@ public final class OffloadedNetwork {
         return agent;
     }
 
-    /** As {@link Network#listen}. Call it before the agent starts. */
-    public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {
-        network.listen(address, kind, agent.new Forwarder(listener));
+    /**
+     * As {@link Network#listen}, but the links of peers with an odd id move to {@code second}, which has the same owner.
+     * Call it before the agents start.
+     */
+    public void listenWith(OffloadedNetwork second, InetSocketAddress address, LinkKind kind, LinkListener listener) {
+        LinkListener secondForwarder = second.agent.new Forwarder(listener);
+        network.listen(address, kind, agent.new Forwarder(listener) {
+            @Override
+            public void onOpen(Link link) {
+                if (link.getPeer().id() % 2 == 0 || !link.transferTo(second.network, secondForwarder)) {
+                    super.onOpen(link);
+                }
+            }
+        });
     }
 
     /** Calls the listeners on the owner's thread, and returns the number of events. */
@@ -216,7 +227,7 @@ public final class OffloadedNetwork {
             return "sockets";
         }
 
-        private final class Forwarder implements LinkListener {
+        private class Forwarder implements LinkListener {
             private final LinkListener listener;
 
             Forwarder(LinkListener listener) {

@@ -97,6 +97,7 @@ final class OperatorServer {
         writerLoop.setPollingPolicy(CpuRequest.forDiskWriter(deployment.getDataDirectory(name)));
         getLoop(AgentRole.CONSENSUS).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
+        getLoop(AgentRole.SECOND_ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.ENGINE).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
         node = new OperatorNode(

@@ -97,7 +97,8 @@ public final class StateRestorer {
             requestRestore(0, "no later snapshot appeared");
         }
         long minIndex = Math.max(log.getBaseIndex(), raft.getRequiredSnapshotIndex());
-        long reachableIndex = replica.isLoaded() ? progress.getSubmittedIndex() : requestedIndex;
+        long reachableIndex =
+                replica.isLoaded() ? Math.min(progress.getSubmittedIndex(), raft.getCommitIndex()) : requestedIndex;
         if (requestedReason == null && reachableIndex < minIndex) {
             requestRestore(replica.isLoaded() ? 0 : request.minPosition(), "the log is pruned to index=" + minIndex);
         }

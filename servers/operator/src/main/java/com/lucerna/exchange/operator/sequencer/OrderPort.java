@@ -24,7 +24,6 @@ import com.lucerna.exchange.protocol.sbe.WitnessRequestEncoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.PeerIdentity;
-import com.lucerna.exchange.transport.local.OffloadedNetwork;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -83,9 +82,11 @@ public final class OrderPort extends FrameListener {
         nextStatusNs = nowNs;
     }
 
-    public void startListening(OffloadedNetwork network) {
+    public void startListening(OrderNetworks networks) {
         var own = spec.getOwnConfig();
-        network.listen(new InetSocketAddress(own.host(), own.orderPort()), LinkKind.INTERNAL, this);
+        networks.first()
+                .listenWith(
+                        networks.second(), new InetSocketAddress(own.host(), own.orderPort()), LinkKind.INTERNAL, this);
     }
 
     /** Sends the status to every shard if it changed or is due, and with it checks the shards' links. */
