@@ -158,3 +158,7 @@ Steps for the capped leader, with the seeds that passed:
 | --- | --- | --- | --- |
 | Seeds 101-103 | 22 | 234,813 | The REST finding in two clusters |
 | Seeds 102-103, after its fix | 48 | 448,412 | **Seed 102 completed no handoff in 120 s**, and so had no final checks. At a load average of 180 green lagged by 600 to 800 ms, or the announcement came too late, and blue aborted each attempt as documented |
+| Seeds 102-104, after the fixes of the product | 72 | 643,547 | Two clusters passed in 488 s. Seed 104 ended at the taken port, without final checks |
+
+The simulator ran 2,301 seeds from 500000 before these fixes, and 5 failed; seed 500112 had been fixed already. After them,
+3,000 seeds from 510000 passed.
