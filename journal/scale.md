@@ -1,6 +1,17 @@
 # From one machine to a thousand
 
-[docs/scale.md](../docs/scale.md) has the hardware and the figures. This file says what bound each size, and what went wrong.
+[docs/scale.md](../docs/scale.md) has the current figures, and [the last section](#figures-of-the-first-three-attempts) the
+earlier ones. This file says what bound each size, and what went wrong.
+
+| Machines | Attempt | Bottleneck |
+| --- | --- | --- |
+| 20-23 | 1-3 | Too few workers at 200,000/s; feed bytes from 600,000/s |
+| 29 | 4 | Overload control, which took network jitter for a queue |
+| 53 | 4 | The same, and the feed from 400,000/s; with 3 gateways, the network |
+| 56 | 4 | The network from 400,000/s, probably at the leader with its 48 shard links |
+| 100-103 | 1-2 | Steal; feed bytes from 400,000/s |
+| 975 | 1 | Steal on a gateway's machine |
+| 1,000 | 4 | For catch-up, one TCP connection. The p99 is not attributed |
 
 ## 21 machines (185a3f1, 66c404c)
 
@@ -227,3 +238,266 @@ refusal, caught up 14 s after the launch. Every check passed. A schedule fixed i
 
 With 4 cores and 2 threads a worker, the send lag's p99 fell from 19 ms to 1.5 ms and the p99 from 63 ms to 38 ms. The
 operators had less steal too, so the two causes are not separated. The p99 of the later phases was 28-32 ms.
+
+## Fourth attempt: the whole scenario on 1,000 machines
+
+### Checks (a6ac3a6)
+
+P1, P8 and P9 had been skipped on several machines without a word in the report. `merge` now takes the fault times, and
+lists the three under `unchecked` without them. The file says itself when a majority was down. Deriving that from server
+names was not built, because it needs the active generation at each time. The scenario has no such interval, so P1's check
+could not have failed; a pause of three operators was added at its end.
+
+| For a lost load machine | Outcome |
+| --- | --- |
+| Workers send their sums away during the run | Not built: the last acknowledgments are still lost, so the sums still differ |
+| The controller reads every account | Not built: 100,300 logins in every run |
+| Repeat the lost worker with `--accounts-only` | Chosen. It took 13 s for 12,500 accounts, and P11 held with that result in place of the rehearsal's worker 0 |
+
+The P2 report of the first attempt [has a reproduced cause](#the-false-p2-report-6d1c95d), but that run's log is gone, so
+its own order cannot be confirmed. For the next one:
+
+| Evidence | Outcome |
+| --- | --- |
+| A file of all results | Not built: about 8 MB/s written by the load threads, and too large to collect |
+| Two bits for each order id | Not built: about 150 MB a thread in a two-hour run |
+| 16 evenly spaced samples of each session's accepted orders | Chosen: at most 384 bytes a session. Exact up to 16 orders and for the first; otherwise it gives the range of the log to replay |
+
+### Rehearsal on 29 machines (244e1de to a6ac3a6)
+
+Green was a6ac3a6 before its last rebase. Five operators in each cluster, 8 gateways of 2 shards, 8 workers of 4 cores, 355 s.
+The commands of the deployment page worked as written; `doctor` ran once before the operators had started, which takes 12-18 s.
+No promise was violated and no check left undone, but the run had refusals, and time allowed no second rehearsal.
+
+| Figure | Result |
+| --- | --- |
+| p50 / p99 outside faults | 25 / 122 ms; the echo had 13 / 71 ms, a ratio of 1.7 |
+| Refused outside faults | **0.18%**; earlier builds refused nothing |
+| Silent power loss of the leader | Gap 153 ms; 557 refused, and 11,174 about 5 s after its relaunch |
+| Handoff, and catch-up | Gap 39 ms; 1,505,000/s |
+| A gateway's power loss, and 8 restarts | 2,108 and 10 refused |
+
+- **Overload control mistook jitter for overload.** Its limit of 16,384 requests is 82 ms of traffic at 200,000/s, and the
+  bare echo's p99.9 was 155 ms. 71fbcac and 54359e0 widen the limit.
+- **The leader handed over without a fault,** because one gateway shard of 16 seemed unreachable.
+- **A busy epoch is now divided by default.** The large run therefore raised `catch_up_replay_bytes`.
+
+### Rate steps on 53 machines (a6ac3a6)
+
+Five operators, 32 workers, 2 shards a gateway, steps of 15 s, before the overload changes.
+
+| Offered/s | 8 gateways: acknowledged | p99 | Feed p99 | 3 gateways: acknowledged | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 200,000 | 199,000 | 155 ms | 78 ms | 134,000 | 2.6 s |
+| 400,000 | 385,000 | 178 ms | 786 ms | 111,000 | 57 s |
+| 600,000 | 537,000 | 379 ms | 1.8 s | 44,000 | 41 s |
+| 800,000 | 494,000 | 598 ms | 2.5 s | 91,000 | 32 s |
+| 1,000,000 | 436,000 | 1,442 ms | 2.0 s | 31,000 | 23 s |
+
+With 8 gateways every check passed, but the leader handed over 8 times in 53 s. Gateway 0, a root of the relay tree, sent up
+to 184 MB/s, and most others 30-70 MB/s.
+
+With 3 gateways the exchange collapsed. The bare echo had a p50 of 1.1 s and a p99 of 9.9 s, so packets queued below the
+exchange's processes, although a gateway sent only 30-60 MB/s. Whether the packet rate or the hosts caused that was not
+separated. The leader handed over 14 times. **The new check reported P8:** 59 seconds had `NO_MAJORITY` refusals with no
+injected fault. The comparison with the feed was left undone, and no other promise was violated.
+
+### 1,000 machines (c603581 to ad2753f)
+
+[docs/scale.md](../docs/scale.md) has the figures. All 971 workers left a result, and every check passed. After the collapse
+with 3 gateways, the run took 16 gateways of one shard instead of the rehearsed 8 of two. That left out the feed shards that
+the gateway page advises, and the layout was not rehearsed.
+
+| Step | Time |
+| --- | --- |
+| Start of the machines | 640 s |
+| Keys, bundles, servers and approvals | 150 s |
+| Copy of the build to 971 machines | 130 s |
+| Start of the workers, set-up and preload | 230 s allowed; a sampled worker needed under half |
+| Load, final reads and collection | 905 s, 30 s and 80 s |
+
+It cost 765 core-hours, and the four small runs 93. The budget left no second attempt.
+
+- **Latency.** The p99 was 3.6 times the echo's, against 1.7 in the rehearsal. The echo's route was fixed at 5 s, and its
+  operator stopped leading at 32 s, so the echo missed any queue on the leader's machine. How much of the ratio that explains
+  is unknown. An echo should follow the leader. In the 45 s of the checkpoint the p99 was 31 ms, with the same leader and
+  load as in the 250 s before, in a phase that had 121 ms; that was not traced.
+- **Catch-up.** The first guess was green's replication window, since its leader sent 80 MB/s. But that leader had verified
+  every entry that it held. On the blue follower that fed it, the socket had 3.4 MB queued, a round trip of 27 ms and 0.6% of
+  its bytes retransmitted, and had averaged 21 MB/s. Reading from several followers, or leaving a slow one, was not tried.
+- **Handovers without a fault** came at 32, 33, 334, 348 and 712 s. Four were for one or two shards of 16.
+- **Rolling restart.** All 2,569 refusals fell in the second in which gateway 0 ended its drain. The other 15 restarts refused
+  nothing. The cause was not traced.
+- **`upgrade announce` reported a timeout at the registry, although its announcement took effect.** The registry was serving
+  971 polling workers.
+- **The leader's power loss.** The partition took effect at 827 s, and power was cut at 839 s. The operator was launched at
+  873 s, and its time to rejoin was not measured.
+
+### Rate steps on 56 machines (c73c2a5)
+
+The guess was that the wider overload limit, twice the gateways and feed shards would raise the 537,000/s of 8 gateways. The
+rate fell to at most 232,000/s instead, and the leader handed over five times. The leader sent only 49-56 MB/s at the highest rates, but
+14 of the 16 echoes through its machine had a p99 of about 2 s or more. The probable cause is its packet rate: 48 shard links
+instead of 16, each with small writes. Packets were not counted, and the machines and the build differ too. Two things to try
+are one link for each gateway, and batching the leader's writes while its sockets have a backlog.
+
+P8 was reported again, for four seconds. A gateway says `NO_MAJORITY` after 800 ms without the leader, and cannot tell a
+saturated network from a lost majority.
+
+## Figures of the first three attempts
+
+They are of builds up to 0.1.0.
+
+### Hardware and method
+
+The machines are virtual, on shared hosts, with 4 GiB a core. A round trip takes 2-4 ms, through tunnels that use the
+machines' cores. The hypervisor withheld up to half of a server's CPU time (steal), and speeds differ between machines by
+up to a factor of 2. An operator has an 8 GiB volume for its log. Its snapshots are on the same volume in the Power loss
+and Silent leader runs, and on another in the rest. Each figure comes from one run.
+
+The load is the population, book and flow of the reference workload, open loop, with fsync, TLS, feeds and reads. Each
+gateway has 2 shards. The echo sends 200 messages a second through each gateway's machine and the leader's to its peers, in
+the same seconds as the load, and all its samples are pooled. It weights the gateways equally, while busy sessions leave a
+slow one, so a slow gateway lowers the ratio. At 975 machines it is a median over 30 s windows.
+
+A gap is the longest time without an acknowledgment. A power loss drops unsynced writes, and the machine answers with
+resets at once. Before a silent one the machine is cut off, so its peers need a timeout.
+
+| Run | Commit | Machines | Operators | Gateways | Server cores | Workers | Epoch | Measured outside faults |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Power loss | dccb417 | 23 | 3, and 3 green | 5 | 8; green and gateways 4 | 10 of 2 or 4 cores | 60 s | 100 s |
+| Silent leader | 61b2b9c | 20 | 3 | 5 | 8; gateways 4 | 10 of 4 cores, 2 threads | 60 s | 50 s |
+| Soak | 4b2dc9e | 13 | 3 | 4 | 4 | 5 of 2 cores | 600 s | 7,200 s |
+| Faults, 3 | c0b2c9d | 20 | 3 | 5 | 4 | 10 of 2 or 4 cores | 60 s | Not reported |
+| Faults, 5 | c0b2c9d | 20 | 5 | 5 | 4 | 8 of 2 or 4 cores | 60 s | 85 s |
+| Rates | c6ed520 | 100 | 3 | 8 | 8 | 84 of 1 core | 60 s | 70 s |
+| Complete | c6ed520 | 103 | 3, and 3 green | 8 | 8 | 84 of 1 core | 600 s | 575 s |
+| Largest | b3a98b6 | 975 | 3, and 3 green | 8 | 8 | 960 of 1 core | 30 s | 90 s, the handoff included |
+
+In the Complete run the busiest makers ran on the load machines that had had the least steal. No run violated a promise or
+left a check undone. P1, P8 and P9 are not checked here, because the bench did not inject the faults itself.
+
+### Latency and the leader's load
+
+| Run | p50 | p99 | p99.9 | Maximum | Refused | Echo p50 / p99 | p99 / echo (target 2) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Power loss | 15 ms | 63 ms | 143 ms | 326 ms | 0 | 12 / 47 ms | 1.3 |
+| Silent leader | 12 ms | 38 ms | 51 ms | 106 ms | 0 | 10 / 36 ms | 1.1 |
+| Faults, 5 | 28 ms | 98 ms | 232 ms | 688 ms | 0 | 12 / 53 ms | 1.9 |
+| Rates | 13 ms | 48 ms | 116 ms | 582 ms | 0 | 10 / 29 ms | 1.7 |
+| Complete | 17 ms | 83 ms | 146 ms | 1,253 ms | 0 | 14 / 56 ms | 1.5 |
+| Largest | 16 ms | 54 ms | 99 ms | 198 ms | 0 | 13 / 32 ms | 1.7 |
+
+The latency includes the workers' own delay, whose p99 was 19 ms in the Power loss run and 1.5 ms in the Silent leader run.
+With only 7 workers of 2 cores it was 41 ms, and the ratio was **3.3**.
+
+| Run | Leader's process | Leader sent | Each follower's feeds |
+| --- | --- | --- | --- |
+| Power loss | 4.2 cores, polling | 38 MB/s | 34-37 MB/s |
+| Power loss, green | 1.0 cores | 36 MB/s | 32-33 MB/s |
+| Faults, 5 | 0.8-0.9 cores | 52 MB/s | 14-24 MB/s |
+| Rates | 4.0 cores, polling | 42 MB/s | 40-50 MB/s |
+| Complete | 4.0 cores, polling | 40 MB/s | 50-58 MB/s |
+| Largest | 1.3 cores | 36 MB/s | Not recorded |
+
+With 8 cores the order path's threads [poll](../docs/deployment.md#sizing), so their CPU time does not show their load.
+
+**Highest rate,** in steps of 12 s on 100 machines. No step had a refusal, and none above 600,000/s was tried.
+
+| Messages/s | p50 | p99 | Echo p99 | Leader sent | Busier follower sent | Marked feed gaps |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300,000 | 18 ms | 75 ms | 44 ms | 57 MB/s | 70 MB/s | 0 |
+| 400,000 | 22 ms | 188 ms | 58 ms | 71 MB/s | 111 MB/s | 1 |
+| 500,000 | 28 ms | 215 ms | 142 ms | 87 MB/s | 130 MB/s | 15 |
+| 600,000 | 32 ms | 217 ms | 206 ms | 101 MB/s | 143 MB/s | 0 |
+
+Feed traffic binds first: from 400,000/s the p99 of the order-level feed is about 1 s.
+
+### Power losses and an upgrade
+
+The Power loss run lasted 680 s at 200,000/s. Outside the faults the gap reached 28 ms. An operator is launched again
+within about 1 s of its power loss, and its times count from that launch.
+
+| Time | Event | Result | Target |
+| --- | --- | --- | --- |
+| 140 s | Power loss of the leader | Gap 135 ms; no refusal; it caught up after 18 s | 500 ms |
+| 166 s | Power loss of its successor | Gap 138 ms; no refusal; it caught up after 14 s | 500 ms |
+| 216 s | A follower restarts without log or snapshots | It voted after 11 s and caught up after 13 s; p99 57 ms | |
+| 273 s | Power loss of all operators | Gap 12.5 s, with refusals. 97,000 messages found the SDK's queue full | |
+| 320-360 s | 3% packet loss at every operator | p99 155 ms; no refusal or leader change | |
+| 360-377 s | The same, and from 372 s a follower's silent power loss | Two leader changes; gap 189 ms; 484 messages refused | |
+| 407 s | Power loss of a gateway, for 12 s | p99 219 ms and **1.6% refused** over 30 s; 124 marked feed gaps. See [Limits](#limits) | |
+| 435 s | Green is launched | Replayed 1,410,000/s, 7 times live; caught up after 35 s | 3 times |
+| 540 s | Handoff, with default settings | Gap 19 ms; no refusal | 150 ms |
+| 592-665 s | The 5 gateways restart in turn | p99 344 ms; 95 messages refused | |
+
+In the Silent leader run, the leader's silent power loss had a gap of 141 ms and no refusal.
+
+The [election timeout](../docs/recovery.md#elections) was 100 ms at each of these power losses. It doubled twice, on one follower
+and for 5-7 s: while it loaded a snapshot, and during the packet loss.
+
+### The Complete run
+
+Outside the faults the gap reached 71 ms.
+
+| Time | Event | Result | Target |
+| --- | --- | --- | --- |
+| 215 s | Power loss of a gateway, for 10 s | p99 59 ms over 35 s, maximum 3.0 s, 15 messages refused. Its sessions returned after its restart | |
+| 300 s | Green starts | Replayed 1,301,000/s, 6.5 times live; caught up after 73 s | 3 times |
+| 600 s | The ten-minute epoch ends | Stall 0.37 ms; registered after 22 s; 2,579 withdrawals paid by 630 s | |
+| 647 s | Handoff, with default settings | Gap 37 ms; `SEAL` to `COMMIT` 13 ms; no refusal | 150 ms |
+| 666 s | Power loss of green's leader | Gap 252 ms; 450 messages refused; it voted again 11 s later | 500 ms |
+| 680-740 s | The 8 gateways restart in turn | p99 252 ms; 0.1% refused as overload | |
+
+The last leader ran on a machine that lost 2.9 of its 8 cores to steal, and the median latency from 666 s on was 52-71 ms.
+
+### Other faults on 20 machines
+
+| Fault, at 200,000/s | 3 operators | 5 operators |
+| --- | --- | --- |
+| Power loss of all operators, within 3 s | [Above](#power-losses-and-an-upgrade) | Refusals for 29 s |
+| Each disk in turn at 4 MiB/s and 100 operations/s | p99 65 ms | p99 95 ms |
+| Every log volume full for 30 s | Refusals for 30 s | Refusals for 30 s |
+| 3% packet loss at every operator for 36 s | [Above](#power-losses-and-an-upgrade) | p99 209 ms |
+| Clocks 1 h ahead and 20 s behind | p99 116 ms | p99 71 ms |
+| Operators 20 ms apart | p50 37 ms, p99 93 ms | p50 57 ms, p99 111 ms |
+| 100 ms added to all that one gateway sends | p99 229 ms; 3.4% over 100 ms once the busy sessions had moved | p99 240 ms; 3.6-5.5% |
+
+Only packet loss and power loss changed the leader. During a long outage the SDK's queue of the busiest makers
+fills, and it takes no more messages.
+
+A further run (4ed9c47) used the systemd units and two relays. systemd restarted a killed leader (gap 266 ms) and a killed
+relay (1.3% refused over 25 s, 6 marked feed gaps), and every check passed. Relays cut the followers' feeds to 15 and
+6 MB/s, while one relay sent 82 MB/s and the order-level feed's p99 was 173 ms.
+
+### Two-hour soak
+
+1.44 billion messages were acknowledged and 0.0025% refused, with one leader throughout and all 12 checkpoints registered
+within 19 s. The reference flow adds resting orders, so the state grows. Sizes are the maxima of ten minutes, in MiB.
+
+| Figure | At 30 min | At 60 min | At 90 min | At 120 min |
+| --- | --- | --- | --- | --- |
+| State | 2,952 | 3,332 | 3,665 | 3,971 |
+| Leader's resident memory, less the state | 3,706 | 3,788 | 3,867 | 3,939 |
+| Gateway 0's resident memory | 2,738 | 2,758 | 2,769 | 2,777 |
+| Registry's resident memory | 182 | 188 | 196 | 208 |
+| Log | 5,441 | 5,441 | 5,441 | 5,441 |
+| Snapshots | 925 | 1,612 | 1,858 | 2,075 |
+| Gateway 0, request to result, p99 (bucket bound) | 67 ms | 50 ms | 34 ms | 25 ms |
+| Clients, p50 / p99 | 37 / 285 ms | 35 / 134 ms | 31 / 295 ms | 32 / 299 ms |
+
+The log, open files, threads and the heaps of operators and gateways stayed flat. An operator's memory grew 1.2 times as fast
+as the state. The registry's heap grew from 17 to 48 MiB with no full collection; its live part stays at 13 MB over as many
+payments in a short run. The five
+workers were saturated, and they set the clients' p99: 276 ms overall, and 2.7 s in the worst ten minutes.
+
+### Limits at that time
+
+- Only sessions that send several requests a second leave a slow gateway, so such a gateway still sets the p99 while it
+  has over 1% of the messages.
+- Green and the restarted gateways ran the same build as blue.
+- After the gateway's power loss in the Power loss run, one saturated worker needed 12 s to reconnect its sessions, which
+  explains nearly all the refusals. The probable cause, a fixed number of handshake steps in a poll, is removed in
+  c58a1a7. That has not been measured on several machines.
+- No leader was lost while the election timeout was raised.
+- Builds after c6ed520 have run on at most 23 machines, and commits after 61b2b9c only on one.
