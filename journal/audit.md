@@ -162,3 +162,7 @@ Steps for the capped leader, with the seeds that passed:
 
 The simulator ran 2,301 seeds from 500000 before these fixes, and 5 failed; seed 500112 had been fixed already. After them,
 3,000 seeds from 510000 passed.
+
+## The long audit of rules version 3
+`bin/audit --clusters 8 --faults 200` on c73c2a5, with the production JVM options and without `--timing`, beside the other
+checks at a load average of up to 200: 205 faults, 2,082,503 acknowledgments and no violation, in 553 s, at the first attempt.

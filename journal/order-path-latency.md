@@ -193,3 +193,19 @@ the leader one more CPU under load.
 
 At 1,200,000/s on that machine the p99 was 17.9 ms, and 12 ms of it lay between append and verified while syncs stayed at
 0.7 ms. The engine is now the limit, as predicted.
+
+### Result
+
+docs/performance.md has the figures. The reference, overload, archive and five-operator runs there are of bb49b4a with the
+second order-port thread; failover and crash of c73c2a5; upgrade of 976fe62; storm of 08a0295. The runs that it leaves out:
+
+| Run | Conditions | Result |
+| --- | --- | --- |
+| `reference.toml` with 65 s of peak, 976fe62 | 24 s of steal | p99 1.65 ms. Aeron in the same hour: 4.21, 1.37 and 1.27 |
+| `overload.toml`, c73c2a5 | 96 s of steal | p99 9.1, 27.6 and 113 ms; 43% refused at 2,000,000/s |
+| `upgrade.toml`, c73c2a5 | Zen 5 development machine, 58 s of steal | Catch-up 1,190,000/s; gaps of 27, 33 and 53 ms in the three phases; p99 9.5, 11.6 and 10.8 ms; no refusal or disconnect |
+| 1,200,000/s for a minute, c73c2a5 | The same machine, 7 s of steal, partly beside a build | p99 72 ms, half of it the generator's lag; 0.1% refused |
+| `storm.toml`, c73c2a5 | The same machine, 15 s of steal, beside a build | Unbatched 7.4 ms; unaffected 1.8 s; resumed after 16.7 s |
+| The engine alone, c73c2a5 | The same machine | 3.04, 1.94 and 2.43 million/s |
+
+I had expected the newer processor to do better. Its medians were lower and its tails far higher, and I did not find out why.
