@@ -326,7 +326,7 @@ It cost 765 core-hours, and the four small runs 93. The budget left no second at
   every entry that it held. On the blue follower that fed it, the socket had 3.4 MB queued, a round trip of 27 ms and 0.6% of
   its bytes retransmitted, and had averaged 21 MB/s. Reading from several followers, or leaving a slow one, was not tried.
 - **Handovers without a fault** came at 32, 33, 334, 348 and 712 s. Four were for one or two shards of 16.
-- **Rolling restart.** All 2,569 refusals fell in the second in which gateway 0 ended its drain. The other 15 restarts refused
+- **Rolling restart.** All 2,569 refusals fell in the second after gateway 0 exited. The other 15 restarts refused
   nothing. The cause was not traced.
 - **`upgrade announce` reported a timeout at the registry, although its announcement took effect.** The registry was serving
   971 polling workers.
