@@ -78,3 +78,11 @@ each. They include the waits for a core. Nothing was lost, but **one case exceed
 
 That run was short of cores: each step of the slow case took 100 to 300 ms, and none waited for a timer. The seven cases that
 kill blue's leader, two of which that run did not reach, also ran with three exchanges at once. Their gaps were 107 to 251 ms.
+
+## The matrix again with eight exchanges on one machine
+On c73c2a5, with `--timing` and first-tier JVM options, the run **failed**. Its 45 completed handoffs lost nothing, and the
+longest gap with a majority up was 503 ms; blue's leader killed at the report took 382 ms. Four exchanges ended because the
+machine was too slow to start a fault at its step. Three timed out on an unhealthy archive. The virtual machine appears to
+have been suspended for 54 s: the wall clock ran that much longer than the monotonic one, and the one archive that I looked at
+reported that lag, because log time ignored the step for ten minutes. A step is now confirmed after its own size, from 30 s to
+ten minutes. That shortens the time in which log time is behind, and does not remove it. The matrix was not repeated.

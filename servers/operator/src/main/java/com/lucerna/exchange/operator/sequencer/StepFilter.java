@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * as a change in the wall clock's offset from the monotonic clock.
  */
 final class StepFilter {
-    static final long CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
+    private static final long MAX_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
+    private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(30);
     private static final long MIN_STEP_MS = 1_000;
 
     private long confirmedOffsetMs;
@@ -26,8 +27,11 @@ final class StepFilter {
             lastStepMonotonicMs = monotonicMs;
         }
         latestOffsetMs = offsetMs;
-        if (Math.abs(offsetMs - confirmedOffsetMs) < MIN_STEP_MS
-                || monotonicMs - lastStepMonotonicMs >= CONFIRMATION_MS) {
+        // A suspended machine also shows as a step. A small one does little harm if it is wrong, so it is confirmed
+        // sooner.
+        long stepMs = Math.abs(offsetMs - confirmedOffsetMs);
+        if (stepMs < MIN_STEP_MS
+                || monotonicMs - lastStepMonotonicMs >= Math.clamp(stepMs, MIN_CONFIRMATION_MS, MAX_CONFIRMATION_MS)) {
             confirmedOffsetMs = offsetMs;
         }
         return monotonicMs + Math.min(offsetMs, confirmedOffsetMs);

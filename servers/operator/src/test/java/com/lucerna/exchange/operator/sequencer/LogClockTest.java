@@ -77,7 +77,7 @@ class LogClockTest {
     void followsAForwardStepOnceItHasLasted() {
         ownErrorMs = 60_000;
         exchangeTimes(TRUE_TIME_MS);
-        elapsedMs = StepFilter.CONFIRMATION_MS - 1;
+        elapsedMs = ownErrorMs - 1;
         assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs);
         elapsedMs++;
         assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs + 60_000);
