@@ -34,7 +34,29 @@ a day ahead and ran at half speed, so a 2 s dead-man switch took 4.2 s.
 | --- | --- |
 | Never follow a step | A cluster that boots with a slow clock would need a restart after the correction |
 | Let log time go back | Every deadline in the state would have to move |
-| Delay a forward step by 10 minutes, follow a backward one at once, and lose 1% while the log is ahead | Chosen. A 2 s timer takes 2.02 s. A lead of a day takes 100 days to lose, under an alarm |
+| Delay a forward step by 10 minutes, follow a backward one at once, and lose 1% while the log is ahead | Chosen first. A 2 s timer took 2.02 s, but a lead of a day took 100 days to lose |
+
+That choice was wrong. A suspended machine's monotonic clock stands still, so a suspension looks exactly like a forward step. After
+one of 54 s, log time lagged: expired orders could trade, old prices were fresh, and no grace period began. No choice of a delay
+fixes both cases, because for its first 2 s a suspension and 2 s of wrong clocks are the same input.
+
+| Option | Result |
+| --- | --- |
+| Follow every step at once, and let log time go back | 2 s of wrong clocks cancel a day's good-till-date orders and pay a funding. The archive's keys and the handoff's lag need a time that never goes back |
+| Append nothing until a step is confirmed | Right answers, but wrong clocks then stop a healthy majority, against P8 |
+| Ask a machine that was not suspended | There is none when the whole host pauses, which is the case that we saw |
+| Log both times as bounds, and give each rule the safe one | Chosen. What only withholds (no trade, stale price, grace period) uses the later bound, and what cannot be undone (funding, removal) the earlier |
+
+Durations run on a third time, which adds up the advances of the later bound, so no deadline in the state moves when the clocks go
+back. Log time then only stamps events and divides epochs, and can lose a lead at half speed: two days for one. A time that never
+goes back needs at least one. The input with the bounds is absent while the clocks agree with the log, so it costs no log space.
+
+- 2 s of clocks that are ahead fire the dead-man switches, and remove a good-till-date order that a taker meets in that time. A
+  suspension requires both, and cancelling is the safe side.
+- Right after a suspension the leader's samples of its peers are old, and they outvoted its own clock for 50 ms, just when the
+  queued requests arrive. It now waits for new samples. A new sample of just a majority was not enough: the simulator found a
+  peer without the step and an old sample outvoting two clocks with it.
+- Requests expire by the later bound, so a gateway sends a heartbeat as soon as the leader's time steps.
 
 ## Time to react after an outage
 

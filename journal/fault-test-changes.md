@@ -125,3 +125,10 @@ existed then. Its verdicts are model-labelled. The two repairs are its own, and 
 
 Both repairs can fail. `CatchUpTargetTest` does when each save renews the wait again, and the commit check reports the
 revoked commits of `RollbackTest` when their exemption is removed.
+
+## Bounds of the true time
+
+| Change | Verdict |
+| --- | --- |
+| `ClockJumpTest.ordersContinueWhileLogTimeFollowsALastingForwardStep` steps by a day in place of an hour | As strict: an hour is now confirmed after 36 s, and a day keeps the jump at 600 s, under load |
+| `LogClockTest`, `StepFilterTest` | Exact values for the changed policy. They also assert the bounds |

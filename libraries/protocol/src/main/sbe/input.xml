@@ -62,6 +62,12 @@
   <sbe:message name="ShardLostInput" id="105">
     <field name="shardId" id="1" type="uint16"/>
   </sbe:message>
+  <!-- Logged by the leader as the first input of a batch, while the operators' clocks differ from log time. The true
+       time lies between these two offsets from the batch's log time. -->
+  <sbe:message name="ClockInput" id="106" sinceVersion="2">
+    <field name="earliestOffsetMs" id="1" type="int64"/>
+    <field name="latestOffsetMs" id="2" type="int64"/>
+  </sbe:message>
   <!-- connectionNumber is the highest that the session has seen. -->
   <sbe:message name="LoginOutput" id="120">
     <field name="loginId" id="1" type="int64"/>

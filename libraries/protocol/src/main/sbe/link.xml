@@ -27,8 +27,8 @@
   </sbe:message>
   <!-- Sent on connection, on each change and every 50 ms. LEADER means ready for inputs: a shard uses the LEADER
        with the highest (generation, term), and resends all that is unanswered whenever that pair, or its link,
-       changes, or the role returns to LEADER. From SEAL until ABORT the leader reports FOLLOWER. timeMs is the log time
-       that the operator would assign now. nextGeneration is the announced or succeeding cluster, or 0.
+       changes, or the role returns to LEADER. From SEAL until ABORT the leader reports FOLLOWER. timeMs is the time
+       by which a request would now expire. nextGeneration is the announced or succeeding cluster, or 0.
        A shard uses no operator whose historyId differs from its own. -->
   <sbe:message name="OperatorStatus" id="171">
     <field name="generation" id="1" type="int32"/>
@@ -156,6 +156,7 @@
     <field name="reachedShardCount" id="31" type="OptionalInt32" sinceVersion="2" description="The gateway shards that have answered the sender's probes for 400 ms"/>
     <field name="serviceDelayNs" id="32" type="OptionalInt64" sinceVersion="2" description="What the sender's links and CPU add to a request if it leads"/>
     <field name="failedDelayNs" id="33" type="OptionalInt64" sinceVersion="2" description="That delay when it recently handed over to a better operator, or 0"/>
+    <field name="clockStepMs" id="40" type="OptionalInt64" sinceVersion="2" description="An unconfirmed step of the sender's wall clock, which timeMs omits"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -48,6 +48,8 @@ final class ClientTable {
     /** The sweep runs downward, so a removal never moves an unvisited connection behind it. */
     private int unvisitedCount;
 
+    private int reportedTimeStepCount;
+
     private long sweepStartNs;
     private int sweepSize;
     private long sweptQueueBytes;
@@ -157,6 +159,7 @@ final class ClientTable {
         if (unvisitedCount == 0 && (sweepSize == 0 || nowNs - sweepStartNs >= SWEEP_PERIOD_NS)) {
             startSweep(nowNs);
         }
+        reportTimeStep();
         long remainingNs = Math.max(0, SWEEP_PERIOD_NS - (nowNs - sweepStartNs));
         long targetCount = sweepSize * remainingNs / SWEEP_PERIOD_NS;
 
@@ -165,6 +168,18 @@ final class ClientTable {
                 visit(clients.get(unvisitedCount), nowNs);
             }
         }
+    }
+
+    /** Sends every client the leader's time as soon as that has stepped, because their requests expire by it. */
+    private void reportTimeStep() {
+        if (reportedTimeStepCount != cluster.getTimeStepCount()) {
+            reportedTimeStepCount = cluster.getTimeStepCount();
+            List.copyOf(clients).stream().filter(ClientConnection::isLoggedIn).forEach(this::sendHeartbeat);
+        }
+    }
+
+    private void sendHeartbeat(ClientConnection client) {
+        output.sendNotice(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
     }
 
     private void startSweep(long nowNs) {
@@ -210,7 +225,7 @@ final class ClientTable {
         } else if (nowNs - client.lastHeartbeatNs >= HEARTBEAT_INTERVAL_NS) {
             // A busy client needs it too: with a stale estimate of log time all its requests would expire.
             client.lastHeartbeatNs = nowNs;
-            output.sendNotice(client, output.begin(heartbeatEncoder).timeMs(cluster.getLogTimeMs()));
+            sendHeartbeat(client);
         }
         long queuedBytes = checkQueue(client);
         sweptQueueBytes += queuedBytes;

@@ -55,7 +55,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                 && !parts.logSpace.isClosedToPins());
         parts.peers
                 .beginMessage(peerStatusEncoder)
-                .timeMs(parts.logClock.getWallTimeMs())
+                .timeMs(parts.logClock.getConfirmedTimeMs())
+                .clockStepMs(parts.logClock.getStepMs())
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
@@ -94,7 +95,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
-        parts.logClock.recordPeerTime(peerId, status.timeMs());
+        parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs());
         if (parts.catchUp.applyPeerStatus(
                 peerId,
                 status.position(),

@@ -62,6 +62,8 @@ final class RandomHistory {
     }
 
     private final Draws draws;
+    private final Draws clockDraws;
+    private final double clockStepProbability;
     private final CommandGenerator generator;
     private final BatchExecutor executor;
     private final Set<Object> coverage;
@@ -74,6 +76,7 @@ final class RandomHistory {
     private final double bulkProbability;
     private final double versionChangeProbability;
     private final boolean isCalm;
+    private List<EncodedMessage> clockInputs = List.of();
     private long position;
     private long timeMs = ExchangeDriver.START_TIME_MS;
     private long adminSequence;
@@ -83,6 +86,8 @@ final class RandomHistory {
     /** Creates a history that adds each enum value that it sees in an output to {@code coverage}. */
     RandomHistory(long seed, BatchExecutor executor, Set<Object> coverage) {
         this.draws = new Draws(seed);
+        this.clockDraws = new Draws(~seed);
+        this.clockStepProbability = clockDraws.pickOne(0.0, 0.0, 0.05);
         this.isCalm = draws.drawChance(0.35);
         this.generator = new CommandGenerator(draws, isCalm);
         this.executor = executor;
@@ -97,7 +102,7 @@ final class RandomHistory {
             timeMs += draws.drawChance(0.9)
                     ? draws.pickOne(0, 0, 1, 40, 250, 500)
                     : draws.pickOne(-300, 750, 1000, 1500, 10_000, 60_000);
-            List<EncodedMessage> inputs = new ArrayList<>();
+            List<EncodedMessage> inputs = new ArrayList<>(drawClockInputs());
             for (int count = draws.pickOne(0, 1, 1, 1, 2, 4, 8); count > 0; count--) {
                 EncodedMessage input = drawInput();
                 sentInputs.add(input);
@@ -119,6 +124,19 @@ final class RandomHistory {
         }
         executor.answerQuery(0, Queries.encodeMarkets(0));
         executor.answerQuery(0, Queries.EXCHANGE);
+    }
+
+    /** Returns a {@code ClockInput} or nothing. The offsets last for some batches, as those of a clock step do. */
+    private List<EncodedMessage> drawClockInputs() {
+        if (clockDraws.drawChance(clockInputs.isEmpty() ? clockStepProbability : 0.2)) {
+            long stepMs = clockDraws.pickOne(600, 3_000, 60_000, 86_400_000);
+            clockInputs = clockDraws.drawChance(0.5)
+                    ? List.of()
+                    : List.of(clockDraws.corruptMessage(Inputs.encodeClock(
+                            clockDraws.distortValue(clockDraws.pickOne(0L, -stepMs)),
+                            clockDraws.distortValue(clockDraws.pickOne(0L, stepMs, -stepMs)))));
+        }
+        return clockInputs;
     }
 
     private void setUpExchange() {

@@ -54,14 +54,14 @@ public final class ExchangeState {
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < this.rulesVersion) {
             knownOrders.clearLaterFields();
+            timers.shiftDeadlines(getNowMs() - getSteadyMs());
+            markets.shiftPriceTimes(getNowMs() - getSteadyMs());
             sessions.results.clearTimes();
             globalTable.prepareWrite(global);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
-            if (rulesVersion
-                    < RulesVersion
-                            .V3) { // The phases of a haircut become a ranking without requested queues, which leads to
-                // a new scan.
+            if (rulesVersion < RulesVersion.V3) {
+                // The phases of a haircut become a ranking without requested queues, which leads to a new scan.
                 GlobalRecord.SCAN_PHASE.set(global, Math.min(GlobalRecord.SCAN_PHASE.get(global), ScanPhases.RANKING));
                 accounts.clearGainOffsets();
                 markets.haltRetiredMarkets();
@@ -94,6 +94,11 @@ public final class ExchangeState {
 
     public long getNowMs() {
         return GlobalRecord.TIME_MS.get(global);
+    }
+
+    /** See {@link RuleClocks#getSteadyMs}. */
+    public long getSteadyMs() {
+        return RuleClocks.getSteadyMs(global);
     }
 
     public void requestRiskScan() {

@@ -35,7 +35,7 @@ public final class GlobalRecord {
     public static final Field.Bytes ADMIN_PUBLIC_KEY = LAYOUT.addBytes("adminPublicKey", Genesis.PUBLIC_KEY_LENGTH);
     public static final Field.Bytes EXCHANGE_ID = LAYOUT.addBytes("exchangeId", Genesis.MAX_EXCHANGE_ID_LENGTH);
 
-    /** The log time that has not counted as {@link ServiceClock service time}. */
+    /** Log time less {@link RuleClocks#getServiceMs service time}. */
     static final Field.Int64 OUTAGE_MS = LAYOUT.addInt64("outageMs");
 
     /** The id of the first order placed under rules version 3, or 0 before the first batch under it. */
@@ -54,8 +54,13 @@ public final class GlobalRecord {
     /** The gains that the present haircut has measured and not visited yet. */
     public static final Field.Int64 GAIN_TOTAL = LAYOUT.addInt64("gainTotal");
 
-    /** The end of the grace period that follows an outage, or 0 outside one. */
+    /** The steady time at which the grace period after an outage ends, or 0 outside one. */
     public static final Field.Int64 GRACE_END_TIME_MS = LAYOUT.addInt64("graceEndTimeMs");
+
+    // The offsets of the RuleClocks from log time.
+    static final Field.Int64 EARLIEST_OFFSET_MS = LAYOUT.addInt64("earliestOffsetMs");
+    static final Field.Int64 LATEST_OFFSET_MS = LAYOUT.addInt64("latestOffsetMs");
+    static final Field.Int64 STEADY_OFFSET_MS = LAYOUT.addInt64("steadyOffsetMs");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
@@ -68,7 +73,10 @@ public final class GlobalRecord {
                     SCAN_DEFICIT,
                     DEFICIT,
                     GAIN_TOTAL,
-                    GRACE_END_TIME_MS);
+                    GRACE_END_TIME_MS,
+                    EARLIEST_OFFSET_MS,
+                    LATEST_OFFSET_MS,
+                    STEADY_OFFSET_MS);
 
     private GlobalRecord() {}
 }

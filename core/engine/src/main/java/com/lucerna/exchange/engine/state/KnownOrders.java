@@ -100,7 +100,7 @@ public final class KnownOrders {
 
     /** Starts the retention of an indexed, writable order that closes now. */
     void retainClosedOrder(long order) {
-        OrderRecord.CLOSE_TIME_MS.set(order, ServiceClock.getServiceTimeMs(global));
+        OrderRecord.CLOSE_TIME_MS.set(order, RuleClocks.getServiceMs(global));
         appendClosedOrder(order);
         if (closedCount > EngineLimits.MAX_CLOSED_ORDERS && !hasRulesV3.getAsBoolean()) {
             forgetOldestClosedOrder();
@@ -145,7 +145,7 @@ public final class KnownOrders {
 
     /** Forgets one slice of the closed orders whose retention has ended. */
     public void forgetClosedOrders(int inputBytes) {
-        long closeTimeMs = ServiceClock.getServiceTimeMs(global) - CLOSED_ORDER_RETENTION_MS;
+        long closeTimeMs = RuleClocks.getServiceMs(global) - CLOSED_ORDER_RETENTION_MS;
         int maxCount = BASE_FORGOTTEN_ORDERS_PER_BATCH
                 + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
         for (int i = 0; i < maxCount && closedCount > 0; i++) {

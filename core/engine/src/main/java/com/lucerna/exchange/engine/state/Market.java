@@ -109,6 +109,14 @@ public final class Market {
         return firstTierPpm;
     }
 
+    /**
+     * Returns the time below which the next funding was scheduled by clocks that were ahead. It precedes the last funding by
+     * an interval, so that a small correction does not repeat that funding.
+     */
+    public long getFundingScheduleStartMs() {
+        return MarketRecord.NEXT_FUNDING_TIME_MS.get(record) - 2 * MarketRecord.FUNDING_INTERVAL_MS.get(record);
+    }
+
     public boolean isFresh(long timeMs, long nowMs) {
         long timeoutMs = MarketRecord.INDEX_TIMEOUT_MS.get(record);
         return timeoutMs == 0 || nowMs - timeMs <= timeoutMs;

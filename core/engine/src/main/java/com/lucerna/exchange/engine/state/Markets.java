@@ -32,6 +32,7 @@ public final class Markets {
     private long allLiveUntilMs = UNKNOWN_TIME;
 
     private long nextFundingTimeMs = Engine.NO_DEADLINE;
+    private long fundingScheduleStartMs;
 
     Markets(Store store, Table orders, Table treeNodes) {
         this.orders = orders;
@@ -151,11 +152,18 @@ public final class Markets {
         return nextFundingTimeMs;
     }
 
+    /** Returns the highest {@link Market#getFundingScheduleStartMs}. */
+    public long getFundingScheduleStartMs() {
+        return fundingScheduleStartMs;
+    }
+
     public void updateNextFundingTime() {
+        fundingScheduleStartMs = 0;
         nextFundingTimeMs = Engine.NO_DEADLINE;
         for (Market market : listedMarkets) {
             long timeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
             nextFundingTimeMs = timeMs == 0 ? nextFundingTimeMs : Math.min(nextFundingTimeMs, timeMs);
+            fundingScheduleStartMs = Math.max(fundingScheduleStartMs, market.getFundingScheduleStartMs());
         }
     }
 
@@ -210,6 +218,24 @@ public final class Markets {
             market.prepareWrite();
             MarketRecord.CODEC.clearLaterFields(market.record, rulesVersion);
         }
+    }
+
+    /** Adds {@code shiftMs} to the times of all prices, and lets the next report take a sample. */
+    void shiftPriceTimes(long shiftMs) {
+        if (shiftMs == 0) {
+            return;
+        }
+        for (Market market : listedMarkets) {
+            market.prepareWrite();
+            if (MarketRecord.INDEX_TIME_MS.get(market.record) != 0) {
+                MarketRecord.INDEX_TIME_MS.add(market.record, shiftMs);
+            }
+            for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(market.record); i++) {
+                MarketRecord.SOURCES.get(i).timeMs().add(market.record, shiftMs);
+            }
+            MarketRecord.LAST_SAMPLE_SECOND.set(market.record, 0);
+        }
+        allLiveUntilMs = UNKNOWN_TIME;
     }
 
     /** Replaces the modes that rules version 2 lacks. */

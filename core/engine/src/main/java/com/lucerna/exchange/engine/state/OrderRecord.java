@@ -41,7 +41,7 @@ public final class OrderRecord {
     public static final Field.Int32 ID_CHAIN_NEXT = LAYOUT.addInt32("idChainNext");
 
     public static final Field.Int64 PRIORITY = LAYOUT.addInt64("priority");
-    /** In {@link ServiceClock service time}. It replaces the priority when the order closes. */
+    /** In {@link RuleClocks#getServiceMs service time}. It replaces the priority when the order closes. */
     public static final Field.Int64 CLOSE_TIME_MS = new Field.Int64("closeTimeMs", PRIORITY.offset());
 
     public static final Field.Uint48 CREATE_TIME_MS = LAYOUT.addUint48("createTimeMs");

@@ -3,6 +3,8 @@ package com.lucerna.exchange.engine.state;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The armed dead-man and disconnect timers, in firing order. The deadlines live in positions and sessions. */
 public final class Timers {
@@ -65,6 +67,23 @@ public final class Timers {
             SessionRecord.IS_TIMER_ARMED.set(session, 0);
             SessionRecord.TIMER_DEADLINE_MS.set(session, 0);
         }
+    }
+
+    /** Adds {@code shiftMs} to every deadline. */
+    void shiftDeadlines(long shiftMs) {
+        List<Runnable> armings = new ArrayList<>();
+        while (shiftMs != 0 && !ownerByDeadline.isEmpty()) {
+            long owner = getNextOwner();
+            long deadlineMs = getNextDeadlineMs() + shiftMs;
+            if (isNextDisconnectTimer()) {
+                disarmDisconnectTimer(owner);
+                armings.add(() -> armDisconnectTimer(owner, deadlineMs));
+            } else {
+                setDeadManDeadline(owner, 0);
+                armings.add(() -> setDeadManDeadline(owner, deadlineMs));
+            }
+        }
+        armings.forEach(Runnable::run);
     }
 
     private static long getDisconnectKey(long session) {

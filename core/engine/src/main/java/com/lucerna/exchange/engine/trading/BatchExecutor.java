@@ -6,8 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
-import com.lucerna.exchange.engine.state.OutageGrace;
-import com.lucerna.exchange.engine.state.ServiceClock;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -29,6 +28,8 @@ import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageRole;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
@@ -39,6 +40,8 @@ import org.agrona.DirectBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
 public final class BatchExecutor {
+    private static final int CLOCK_INPUT_BYTES = Messages.HEADER_BYTES + ClockInputDecoder.BLOCK_LENGTH;
+
     private final ExchangeState state;
     private final InputBuffer input;
     private final EventWriter events;
@@ -52,6 +55,7 @@ public final class BatchExecutor {
     private final Connections connections;
     private final RequestSequencer sequencer;
     private final InputPrefetcher prefetcher;
+    private final ClockInputDecoder clock = new ClockInputDecoder();
     private final SourceInputDecoder source = new SourceInputDecoder();
     private final LoginInputDecoder login = new LoginInputDecoder();
     private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
@@ -101,15 +105,15 @@ public final class BatchExecutor {
         events.setOutput(output);
         state.globalTable.prepareWrite(state.global);
         GlobalRecord.POSITION.set(state.global, position);
-        OutageGrace.updateGrace(state, timeMs);
-        ServiceClock.advanceTime(state, timeMs);
+        boolean hasInputs = input.countMessages(list, length) > 0;
+        advanceClocks(timeMs, hasInputs, list + MessageList.LENGTH_BYTES);
         if (state.hasRules(RulesVersion.V3)) {
             state.lastOrderEvents.startTracking();
         }
 
         funding.applyScheduledFunding();
         massCancels.fireDueTimers();
-        if (input.countMessages(list, length) > 0) {
+        if (hasInputs) {
             executeInputs(list + MessageList.LENGTH_BYTES, list + length);
         }
         remover.removeDueOrders(length);
@@ -135,15 +139,25 @@ public final class BatchExecutor {
 
     public boolean hasPendingWork() {
         return riskScan.hasWork()
-                || state.timers.isDue(state.getNowMs())
+                || state.timers.isDue(state.getSteadyMs())
                 || remover.hasDueRemovals()
                 || triggers.hasDueOrders();
     }
 
     public long getNextDeadlineMs() {
-        return Math.min(
-                Math.min(state.timers.getNextDeadlineMs(), state.openOrders.getNextExpiryMs()),
-                state.markets.getNextFundingTimeMs());
+        return RuleClocks.getNextDeadlineMs(state);
+    }
+
+    private void advanceClocks(long timeMs, boolean hasInputs, long firstMessage) {
+        if (hasInputs
+                && WireFields.ITEM_LENGTH.get(firstMessage) == CLOCK_INPUT_BYTES
+                && input.classifyMessage(MessageRole.INPUT, firstMessage, CLOCK_INPUT_BYTES)
+                        == ClockInputDecoder.TEMPLATE_ID) {
+            input.wrapDecoder(clock, firstMessage);
+            RuleClocks.advanceClocks(state, timeMs, clock.earliestOffsetMs(), clock.latestOffsetMs());
+        } else {
+            RuleClocks.advanceClocks(state, timeMs, 0, 0);
+        }
     }
 
     private void executeInputs(long firstMessage, long endMessage) {

@@ -136,7 +136,7 @@ final class Connections {
         sessions.setConnected(session, false);
         if (!isClean && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             state.timers.armDisconnectTimer(
-                    session, state.getNowMs() + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global));
+                    session, state.getSteadyMs() + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global));
         }
     }
 

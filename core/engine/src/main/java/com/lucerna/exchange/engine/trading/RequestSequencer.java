@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.ResultRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.state.StoredResults;
@@ -76,7 +77,7 @@ final class RequestSequencer {
         results.discardResults(session, results.countResultsUpTo(session, confirmedSequence));
         SessionRecord.CONFIRMED_SEQUENCE.set(session, confirmedSequence);
         boolean isExpired = WireFields.EXPIRES_AT_MS.get(frame) != 0
-                && GlobalRecord.TIME_MS.get(global) > WireFields.EXPIRES_AT_MS.get(frame);
+                && RuleClocks.getLatestMs(global) > WireFields.EXPIRES_AT_MS.get(frame);
         long command = frame + WireFields.FIRST_COMMAND_OFFSET;
         for (int i = 0; i < commandCount; i++, command = WireFields.getNextMessage(command)) {
             long sequence = firstSequence + i;

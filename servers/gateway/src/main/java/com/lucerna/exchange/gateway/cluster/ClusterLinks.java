@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * highest (generation, term) as soon as that one reports, because a frozen leader keeps its socket open.
  */
 public final class ClusterLinks {
+    private static final long MIN_TIME_STEP_MS = 1_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLinks.class);
     private static final long DIRECTORY_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final int MIN_CLUSTER_SIZE = 3;
@@ -64,6 +65,7 @@ public final class ClusterLinks {
     private long term;
     private int retiredGeneration;
     private long lastLeaderContactNs;
+    private int timeStepCount;
     private long leaderTimeMs;
     private long leaderTimeReceiveNs;
     private long nextDirectoryPollNs;
@@ -144,6 +146,11 @@ public final class ClusterLinks {
         return length > 0 && tryRelease(reply.generation(), reply.term(), reply.logIndex(), reply.position())
                 ? length
                 : 0;
+    }
+
+    /** Returns how often the leader's time has stepped away from the estimate. */
+    public int getTimeStepCount() {
+        return timeStepCount;
     }
 
     /** Returns an estimate of the log time, or 0 before the first leader. */
@@ -295,6 +302,9 @@ public final class ClusterLinks {
         if (!isLeading) {
             dropLeader(source);
             return;
+        }
+        if (leaderTimeMs != 0 && Math.abs(source.getTimeMs() - getLogTimeMs()) >= MIN_TIME_STEP_MS) {
+            timeStepCount++;
         }
         leaderTimeMs = source.getTimeMs();
         leaderTimeReceiveNs = context.clock().nanoTime();

@@ -2,6 +2,10 @@ package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayQueue;
@@ -11,13 +15,16 @@ import org.agrona.collections.IntArrayQueue;
  * of the previous entry, which the log has copied.
  */
 final class InputQueue {
+    private static final int PREFIX_BYTES =
+            LogEntry.HEADER_BYTES + MessageList.LENGTH_BYTES + Messages.HEADER_BYTES + ClockInputEncoder.BLOCK_LENGTH;
+
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
     /** The lengths of the entries that are closed; the inputs after them form the open one. */
     private final IntArrayQueue closedLengths = new IntArrayQueue();
 
     private final int maxBatchBytes;
-    private int startOffset = LogEntry.HEADER_BYTES;
-    private int endOffset = LogEntry.HEADER_BYTES;
+    private int startOffset = PREFIX_BYTES;
+    private int endOffset = PREFIX_BYTES;
     private int openLength;
     private long addedBytes;
 
@@ -27,9 +34,9 @@ final class InputQueue {
 
     void addInputs(DirectBuffer source, int offset, int length) {
         int queuedBytes = getQueuedBytes();
-        if (startOffset - LogEntry.HEADER_BYTES > queuedBytes) {
-            buffer.putBytes(LogEntry.HEADER_BYTES, buffer.byteArray(), startOffset, queuedBytes);
-            startOffset = LogEntry.HEADER_BYTES;
+        if (startOffset - PREFIX_BYTES > queuedBytes) {
+            buffer.putBytes(PREFIX_BYTES, buffer.byteArray(), startOffset, queuedBytes);
+            startOffset = PREFIX_BYTES;
             endOffset = startOffset + queuedBytes;
         }
         buffer.putBytes(endOffset, source, offset, length);
@@ -42,11 +49,17 @@ final class InputQueue {
         }
     }
 
-    /** Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full. */
-    boolean appendBatch(LogAppender appender, long timeMs) {
+    /**
+     * Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full.
+     *
+     * @param clockInput a list that precedes them: empty, or one {@code ClockInput}
+     */
+    boolean appendBatch(LogAppender appender, long timeMs, MessageListWriter clockInput) {
         int length = closedLengths.isEmpty() ? openLength : closedLengths.peekInt();
-        int entryOffset = startOffset - LogEntry.HEADER_BYTES;
-        if (!appender.appendEntry(EntryKind.BATCH, timeMs, buffer, entryOffset, LogEntry.HEADER_BYTES + length)) {
+        int payloadOffset = startOffset - clockInput.getLength();
+        buffer.putBytes(payloadOffset, clockInput.getBuffer(), 0, clockInput.getLength());
+        int entryOffset = payloadOffset - LogEntry.HEADER_BYTES;
+        if (!appender.appendEntry(EntryKind.BATCH, timeMs, buffer, entryOffset, startOffset + length - entryOffset)) {
             return false;
         }
         startOffset += length;

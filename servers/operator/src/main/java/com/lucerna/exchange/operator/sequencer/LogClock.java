@@ -1,94 +1,137 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.operator.link.ServingStatus;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochClock;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * The time that a leader assigns to entries: its own wall clock while that is near the median of the cluster's clocks,
- * and otherwise the median. Each clock is kept as an offset from the local monotonic clock, so a sample stays usable.
+ * The times that a leader assigns to entries. When most clocks step, either the time before the step or the time after it
+ * is true, so both go to the engine as bounds. Log time cannot go back, and follows only a confirmed step.
  */
 public final class LogClock {
-    static final long TOLERANCE_MS = 250;
-    private static final long UNKNOWN = Long.MAX_VALUE;
+    /** Two leaders' clocks can differ by this much. A bound that is nearer to log time counts as equal to it. */
+    private static final long MAX_SKEW_MS = 2 * MedianClock.TOLERANCE_MS;
 
-    /** A log that is ahead of the clocks loses this fraction of the elapsed time, which lengthens every timer as much. */
-    private static final long SLEW_DIVISOR = 100;
+    /** A peer's time that arrives this soon after a suspension may have been sent before it. */
+    private static final long IN_FLIGHT_MS = 20;
+
+    /** Each connected peer has sent its time again this long after a step. */
+    private static final long RESAMPLING_MS =
+            IN_FLIGHT_MS + TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 5;
+
+    // The speeds of a log that is ahead of the clocks. With a small lead the timers run on log time, and slow down too.
+    private static final long PERCENT = 100;
+    private static final long LARGE_LEAD_SPEED_PERCENT = 50;
+    private static final long SMALL_LEAD_SPEED_PERCENT = 99;
 
     private final int operatorId;
     private final StepFilter stepFilter;
     private final EpochClock wallClock;
     private final NanoClock monotonicClock;
-    private final long[] offsetsMs;
-    private final long[] sortedOffsetsMs;
-    private long lowerMedianMs;
-    private long upperMedianMs;
-    private long slewStartTimeMs;
-    private long slewStartMonotonicMs;
+    private final MedianClock confirmedClock;
+    private final MedianClock steppedClock;
+    private final long[] sampleMonotonicTimesMs;
+
+    /** The last log time, advanced at the speed of a log that is ahead, in hundredths of a millisecond. */
+    private long slewedTime;
+
+    private long slewMonotonicMs;
+    private long earliestOffsetMs;
+    private long latestOffsetMs;
 
     public LogClock(int operatorId, int operatorCount, EpochClock wallClock, NanoClock monotonicClock) {
         this.operatorId = operatorId;
         this.wallClock = wallClock;
         this.monotonicClock = monotonicClock;
-        offsetsMs = new long[operatorCount];
-        sortedOffsetsMs = new long[operatorCount];
-        slewStartMonotonicMs = getMonotonicMs();
+        confirmedClock = new MedianClock(operatorCount);
+        steppedClock = new MedianClock(operatorCount);
+        sampleMonotonicTimesMs = new long[operatorCount];
+        Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE + IN_FLIGHT_MS);
+        slewMonotonicMs = getMonotonicMs();
         stepFilter = new StepFilter(wallClock.time(), getMonotonicMs());
-        Arrays.fill(offsetsMs, UNKNOWN);
-        recordPeerTime(operatorId, getWallTimeMs());
+        recordTime(operatorId, getConfirmedTimeMs(), getStepMs());
     }
 
-    /** Returns the wall clock without a recent forward step. */
-    public long getWallTimeMs() {
+    /** Returns the wall clock without an unconfirmed step. */
+    public long getConfirmedTimeMs() {
         return stepFilter.filterTime(wallClock.time(), getMonotonicMs());
     }
 
-    /** Records the wall clock that a peer has just sent. */
-    public void recordPeerTime(int peerId, long peerTimeMs) {
-        long monotonicMs = getMonotonicMs();
-        offsetsMs[peerId] = peerTimeMs - monotonicMs;
-        offsetsMs[operatorId] = getWallTimeMs() - monotonicMs;
-        System.arraycopy(offsetsMs, 0, sortedOffsetsMs, 0, offsetsMs.length);
-        Arrays.sort(sortedOffsetsMs);
-        int knownCount = sortedOffsetsMs.length;
-        while (knownCount > 1 && sortedOffsetsMs[knownCount - 1] == UNKNOWN) {
-            knownCount--;
-        }
-        lowerMedianMs = sortedOffsetsMs[(knownCount - 1) / 2];
-        upperMedianMs = sortedOffsetsMs[knownCount / 2];
+    /** Returns the step that the last {@link #getConfirmedTimeMs} omitted. */
+    public long getStepMs() {
+        return stepFilter.getStepMs();
     }
 
-    /** Returns the log time for an entry that follows one at {@code previousTimeMs}. */
-    public long getLogTimeMs(long previousTimeMs) {
+    /** Records the wall clock that a peer has just sent. */
+    public void recordPeerTime(int peerId, long confirmedTimeMs, long stepMs) {
+        recordTime(operatorId, getConfirmedTimeMs(), getStepMs());
+        recordTime(peerId, confirmedTimeMs, stepMs);
+    }
+
+    private void recordTime(int id, long confirmedTimeMs, long stepMs) {
         long monotonicMs = getMonotonicMs();
-        // Of two middle clocks the earlier is the safe one, because log time cannot go back, unless the log refutes it.
-        long referenceMs = monotonicMs + lowerMedianMs;
-        if (referenceMs < previousTimeMs - 4 * TOLERANCE_MS
-                && monotonicMs + upperMedianMs - previousTimeMs < previousTimeMs - referenceMs) {
-            referenceMs = monotonicMs + upperMedianMs;
-        }
-        long ownMs = stepFilter.filterTime(wallClock.time(), monotonicMs);
-        long clockMs = Math.abs(ownMs - referenceMs) <= TOLERANCE_MS ? ownMs : referenceMs;
-        long timeMs = Math.max(clockMs, getSlewedTimeMs(monotonicMs));
-        if (timeMs < previousTimeMs) {
-            slewStartTimeMs = previousTimeMs;
-            slewStartMonotonicMs = monotonicMs;
-            return previousTimeMs;
-        }
+        confirmedClock.recordTime(id, confirmedTimeMs, monotonicMs);
+        steppedClock.recordTime(id, confirmedTimeMs + stepMs, monotonicMs);
+        sampleMonotonicTimesMs[id] = monotonicMs;
+    }
+
+    /** Returns the log time for an entry that follows one at {@code previousTimeMs}, and sets the offsets for it. */
+    long advanceLogTimeMs(long previousTimeMs) {
+        long monotonicMs = getMonotonicMs();
+        long wallTimeMs = wallClock.time();
+        long confirmedMs = confirmedClock.selectTimeMs(
+                stepFilter.filterTime(wallTimeMs, monotonicMs), monotonicMs, previousTimeMs);
+        long steppedMs = steppedClock.selectTimeMs(wallTimeMs, monotonicMs, previousTimeMs);
+
+        slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs, monotonicMs));
+        slewMonotonicMs = monotonicMs;
+        long timeMs = Math.max(confirmedMs, slewedTime / PERCENT);
+        earliestOffsetMs = ignoreSkew(Math.min(confirmedMs, steppedMs) - timeMs);
+        latestOffsetMs = ignoreSkew(Math.max(confirmedMs, steppedMs) - timeMs);
         return timeMs;
+    }
+
+    /** Returns the lower bound of the true time, relative to the last log time. */
+    long getEarliestOffsetMs() {
+        return earliestOffsetMs;
+    }
+
+    /** Returns the upper bound of the true time, relative to the last log time. */
+    long getLatestOffsetMs() {
+        return latestOffsetMs;
+    }
+
+    /** Returns false from a step of this operator's clock until the connected peers, and at least a majority, have sent theirs. */
+    boolean hasCurrentMajority() {
+        int currentCount = 0;
+        for (int id = 0; id < sampleMonotonicTimesMs.length; id++) {
+            if (id == operatorId || sampleMonotonicTimesMs[id] >= stepFilter.getLastStepMonotonicMs() + IN_FLIGHT_MS) {
+                currentCount++;
+            }
+        }
+        return currentCount > sampleMonotonicTimesMs.length / 2
+                && slewMonotonicMs >= stepFilter.getLastStepMonotonicMs() + RESAMPLING_MS;
     }
 
     /** Returns how far this operator's wall clock is ahead of the median, or of the log if that is later. */
     public long getClockOffsetMs() {
         long monotonicMs = getMonotonicMs();
-        return wallClock.time() - Math.max(monotonicMs + lowerMedianMs, getSlewedTimeMs(monotonicMs));
+        long medianMs = confirmedClock.getLowerMedianMs(monotonicMs);
+        return wallClock.time() - Math.max(medianMs, computeSlewedTime(medianMs, monotonicMs) / PERCENT);
     }
 
-    /** Returns the time of a log that was last seen ahead of the clocks. */
-    private long getSlewedTimeMs(long monotonicMs) {
-        long elapsedMs = monotonicMs - slewStartMonotonicMs;
-        return slewStartTimeMs + elapsedMs - elapsedMs / SLEW_DIVISOR;
+    private long computeSlewedTime(long clockMs, long monotonicMs) {
+        long elapsedMs = monotonicMs - slewMonotonicMs;
+        return Math.clamp(
+                (clockMs + MedianClock.TOLERANCE_MS) * PERCENT,
+                slewedTime + elapsedMs * LARGE_LEAD_SPEED_PERCENT,
+                slewedTime + elapsedMs * SMALL_LEAD_SPEED_PERCENT);
+    }
+
+    private static long ignoreSkew(long offsetMs) {
+        return Math.abs(offsetMs) <= MAX_SKEW_MS ? 0 : offsetMs;
     }
 
     private long getMonotonicMs() {

@@ -145,7 +145,7 @@ public final class OrderPort extends FrameListener {
                 && status.nextGeneration() == 0
                 && status.role() != OperatorRole.STANDBY
                 && status.role() != OperatorRole.RETIRED;
-        status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLogTimeMs())
+        status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLatestTimeMs())
                 .historyId(spec.historyId())
                 .probeId(probeId)
                 .isElected(FrameWriter.toFlag(isElected));

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.sequencer;
 
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.replica.EngineOutlook;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
@@ -13,6 +14,7 @@ import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
@@ -28,6 +30,10 @@ public final class Sequencer {
     /** Blue measures green's lag in log time, which must therefore advance while a handoff is announced. */
     private static final long ANNOUNCED_BATCH_INTERVAL_MS = 5;
 
+    /** The engine converts its deadlines to log time with the last logged offsets, so a timer is late by their error. */
+    private static final long MAX_OFFSET_ERROR_MS = 10;
+
+    private static final long MAX_V2_STEP_MS = TimeUnit.HOURS.toMillis(1);
     private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final OperatorSettings settings;
@@ -45,6 +51,9 @@ public final class Sequencer {
 
     private final MessageListWriter ownInputs = new MessageListWriter();
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
+    private final MessageListWriter clockInput = new MessageListWriter();
+    private final ClockInputEncoder clockEncoder = new ClockInputEncoder();
+    private long loggedOffsetMs;
     private boolean isAccepting;
     private long acceptingTerm;
     private long queuedDepositNumber;
@@ -120,7 +129,10 @@ public final class Sequencer {
             return 0;
         }
         ClusterState state = appender.getProjectedState();
-        long timeMs = clock.getLogTimeMs(state.getTimeMs());
+        long timeMs = advanceLogTimeMs(state);
+        if (!clock.hasCurrentMajority()) {
+            return 0;
+        }
         if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {
             return epochEnder.endEpoch(timeMs) ? 1 : 0;
         }
@@ -132,12 +144,40 @@ public final class Sequencer {
         while (isBatchDue(state, timeMs)
                 && appender.hasCapacity()
                 && appender.getOutstandingBytes() < settings.maxUnverifiedBytes()
-                && inputs.appendBatch(appender, timeMs)) {
+                && appendBatch(state, timeMs)) {
             reads.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes());
 
             entryCount++;
         }
         return entryCount;
+    }
+
+    private boolean appendBatch(ClusterState state, long timeMs) {
+        long earliestOffsetMs = hasRuleClocks(state) ? clock.getEarliestOffsetMs() : 0;
+        long latestOffsetMs = hasRuleClocks(state) ? clock.getLatestOffsetMs() : 0;
+        clockInput.clear();
+        if (earliestOffsetMs != 0 || latestOffsetMs != 0) {
+            clockInput.end(clockInput
+                    .begin(clockEncoder)
+                    .earliestOffsetMs(earliestOffsetMs)
+                    .latestOffsetMs(latestOffsetMs));
+        }
+        if (!inputs.appendBatch(appender, timeMs, clockInput)) {
+            return false;
+        }
+        loggedOffsetMs = clock.getLatestOffsetMs();
+        return true;
+    }
+
+    /** Rules version 2 knows only log time, so that follows a forward step at once unless a wrong one would last for long. */
+    private long advanceLogTimeMs(ClusterState state) {
+        long timeMs = clock.advanceLogTimeMs(state.getTimeMs());
+        long stepMs = Math.max(0, clock.getLatestOffsetMs());
+        return hasRuleClocks(state) || stepMs > MAX_V2_STEP_MS ? timeMs : timeMs + stepMs;
+    }
+
+    private static boolean hasRuleClocks(ClusterState state) {
+        return state.getRulesVersion() >= RulesVersion.V3;
     }
 
     private boolean isEpochEndDue(ClusterState state, long timeMs) {
@@ -161,7 +201,8 @@ public final class Sequencer {
         boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
                 && (state.getTimeMs() < outlook.getNextDeadlineMs() || outstandingCount == 0);
         boolean isSliceDue = outlook.hasPendingWork() && outstandingCount < BatchWindow.getMaxEmptyCount();
-        return isSliceDue || isTimerDue || timeMs - state.getTimeMs() >= intervalMs;
+        boolean isOffsetDue = Math.abs(clock.getLatestOffsetMs() - loggedOffsetMs) >= MAX_OFFSET_ERROR_MS;
+        return isSliceDue || isTimerDue || isOffsetDue || timeMs - state.getTimeMs() >= intervalMs;
     }
 
     private void queueDeposits() {
@@ -217,9 +258,10 @@ public final class Sequencer {
         return inputs.getQueuedBytes() >= settings.maxUnverifiedBytes();
     }
 
-    /** Returns the log time that an entry would get now. */
-    long getLogTimeMs() {
+    /** Returns the time against which the engine would now check the expiry of a request. */
+    long getLatestTimeMs() {
         ClusterState state = isAccepting ? appender.getProjectedState() : replica.getSubmittedState();
-        return clock.getLogTimeMs(state.getTimeMs());
+        long timeMs = advanceLogTimeMs(state);
+        return hasRuleClocks(state) ? timeMs + clock.getLatestOffsetMs() : timeMs;
     }
 }

@@ -3,37 +3,48 @@ package com.lucerna.exchange.operator.sequencer;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays a forward step of the wall clock until it has lasted, because log time could not follow it back. A step shows
- * as a change in the wall clock's offset from the monotonic clock.
+ * Separates a step of the wall clock from its time until the step has lasted. A step shows as a change in the wall
+ * clock's offset from the monotonic clock, both when the wall clock is set and when the machine was suspended.
  */
 final class StepFilter {
     private static final long MAX_CONFIRMATION_MS = TimeUnit.MINUTES.toMillis(10);
-    private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(30);
+    private static final long MIN_CONFIRMATION_MS = TimeUnit.SECONDS.toMillis(5);
     private static final long MIN_STEP_MS = 1_000;
+
+    /** Log time needs longer to recover from a larger wrong step, so such a step must last longer. */
+    private static final long CONFIRMATION_DIVISOR = 100;
 
     private long confirmedOffsetMs;
     private long latestOffsetMs;
-    private long lastStepMonotonicMs;
+    private long lastStepMonotonicMs = Long.MIN_VALUE;
 
     StepFilter(long wallTimeMs, long monotonicMs) {
         confirmedOffsetMs = wallTimeMs - monotonicMs;
         latestOffsetMs = confirmedOffsetMs;
     }
 
-    /** Returns the wall time without an unconfirmed forward step. The end of a short backward step is no such step. */
+    /** Returns the wall time without an unconfirmed step. */
     long filterTime(long wallTimeMs, long monotonicMs) {
         long offsetMs = wallTimeMs - monotonicMs;
         if (Math.abs(offsetMs - latestOffsetMs) >= MIN_STEP_MS) {
             lastStepMonotonicMs = monotonicMs;
         }
         latestOffsetMs = offsetMs;
-        // A suspended machine also shows as a step. A small one does little harm if it is wrong, so it is confirmed
-        // sooner.
-        long stepMs = Math.abs(offsetMs - confirmedOffsetMs);
-        if (stepMs < MIN_STEP_MS
-                || monotonicMs - lastStepMonotonicMs >= Math.clamp(stepMs, MIN_CONFIRMATION_MS, MAX_CONFIRMATION_MS)) {
+        long stepMs = Math.abs(getStepMs());
+        long confirmationMs = Math.clamp(stepMs / CONFIRMATION_DIVISOR, MIN_CONFIRMATION_MS, MAX_CONFIRMATION_MS);
+        if (stepMs < MIN_STEP_MS || monotonicMs >= lastStepMonotonicMs + confirmationMs) {
             confirmedOffsetMs = offsetMs;
         }
-        return monotonicMs + Math.min(offsetMs, confirmedOffsetMs);
+        return monotonicMs + confirmedOffsetMs;
+    }
+
+    /** Returns the step that the last {@link #filterTime} omitted. */
+    long getStepMs() {
+        return latestOffsetMs - confirmedOffsetMs;
+    }
+
+    /** Returns {@link Long#MIN_VALUE} before the first step. */
+    long getLastStepMonotonicMs() {
+        return lastStepMonotonicMs;
     }
 }

@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LogClockTest {
     private static final long TRUE_TIME_MS = 1_800_000_000_000L;
 
+    private static final long DAY_MS = 86_400_000;
+
     private long ownErrorMs;
     private long elapsedMs;
     private LogClock clock = startClock();
@@ -33,31 +35,57 @@ class LogClockTest {
             String scenario, long ownError, long firstPeerError, @Nullable Long secondPeerError, long expectedError) {
         ownErrorMs = ownError;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS + firstPeerError);
+        clock.recordPeerTime(1, TRUE_TIME_MS + firstPeerError, 0);
         if (secondPeerError != null) {
-            clock.recordPeerTime(2, TRUE_TIME_MS + secondPeerError);
+            clock.recordPeerTime(2, TRUE_TIME_MS + secondPeerError, 0);
         }
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS - 10)).isEqualTo(TRUE_TIME_MS + expectedError);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 10)).isEqualTo(TRUE_TIME_MS + expectedError);
+        assertOffsets(0, 0);
     }
 
     @Test
     void ignoresAJumpOfTheOwnClockBetweenSamples() {
-        clock.recordPeerTime(1, TRUE_TIME_MS);
-        clock.recordPeerTime(2, TRUE_TIME_MS);
+        clock.recordPeerTime(1, TRUE_TIME_MS, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS, 0);
         elapsedMs = 30;
         ownErrorMs = 86_400_000;
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 30);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 30);
+        assertOffsets(0, 0);
     }
 
     @Test
-    void losesOnePercentAndReportsTheOffsetWhileTheLogIsAheadOfTheClocks() {
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 5_000)).isEqualTo(TRUE_TIME_MS + 5_000);
+    void losesALeadOfOneDayInTwoAndReportsTheTrueTimeMeanwhile() {
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + DAY_MS)).isEqualTo(TRUE_TIME_MS + DAY_MS);
         elapsedMs = 2_000;
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 5_000)).isEqualTo(TRUE_TIME_MS + 6_980);
-        assertThat(clock.getClockOffsetMs()).isEqualTo(-4_980);
-        elapsedMs = 600_000;
-        assertThat(clock.getLogTimeMs(TRUE_TIME_MS + 6_980)).isEqualTo(TRUE_TIME_MS + 600_000);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + DAY_MS)).isEqualTo(TRUE_TIME_MS + DAY_MS + 1_000);
+        assertOffsets(1_000 - DAY_MS, 1_000 - DAY_MS);
+        assertThat(clock.getClockOffsetMs()).isEqualTo(1_000 - DAY_MS);
+        elapsedMs = 2 * DAY_MS;
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + DAY_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs + 250);
+        assertOffsets(0, 0);
+        elapsedMs += 25_000;
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS + DAY_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs);
         assertThat(clock.getClockOffsetMs()).isZero();
+    }
+
+    @Test
+    void waitsForAPeerAfterASuspensionAndThenReportsItAtOnce() {
+        assertThat(clock.hasCurrentMajority()).isTrue();
+        exchangeTimes(TRUE_TIME_MS);
+        ownErrorMs = 54_000;
+        clock.advanceLogTimeMs(TRUE_TIME_MS);
+        assertThat(clock.hasCurrentMajority()).isFalse();
+        clock.recordPeerTime(1, TRUE_TIME_MS, 0);
+        elapsedMs = 75;
+        clock.advanceLogTimeMs(TRUE_TIME_MS);
+        assertThat(clock.hasCurrentMajority())
+                .as("after a status that was in flight")
+                .isFalse();
+
+        clock.recordPeerTime(1, TRUE_TIME_MS + 75, 54_000);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 75);
+        assertThat(clock.hasCurrentMajority()).isTrue();
+        assertOffsets(0, 54_000);
     }
 
     @ParameterizedTest
@@ -66,8 +94,9 @@ class LogClockTest {
         ownErrorMs = stepMs;
         assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS);
         elapsedMs = 2_000;
-        assertThat(exchangeTimes(TRUE_TIME_MS)).isBetween(TRUE_TIME_MS + 1_980, TRUE_TIME_MS + 2_000);
-        assertThat(clock.getClockOffsetMs()).isBetween(stepMs, stepMs + 20);
+        assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 2_000);
+        assertOffsets(Math.min(0, stepMs), Math.max(0, stepMs));
+        assertThat(clock.getClockOffsetMs()).isEqualTo(stepMs);
         ownErrorMs = 0;
         assertThat(exchangeTimes(TRUE_TIME_MS + 1_980)).isEqualTo(TRUE_TIME_MS + 2_000);
         assertThat(clock.getClockOffsetMs()).isZero();
@@ -77,7 +106,7 @@ class LogClockTest {
     void followsAForwardStepOnceItHasLasted() {
         ownErrorMs = 60_000;
         exchangeTimes(TRUE_TIME_MS);
-        elapsedMs = ownErrorMs - 1;
+        elapsedMs = 4_999;
         assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs);
         elapsedMs++;
         assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs + 60_000);
@@ -85,8 +114,13 @@ class LogClockTest {
 
     /** Gives both peers this operator's clock, and returns the log time. */
     private long exchangeTimes(long previousTimeMs) {
-        clock.recordPeerTime(1, clock.getWallTimeMs());
-        clock.recordPeerTime(2, clock.getWallTimeMs());
-        return clock.getLogTimeMs(previousTimeMs);
+        clock.recordPeerTime(1, clock.getConfirmedTimeMs(), clock.getStepMs());
+        clock.recordPeerTime(2, clock.getConfirmedTimeMs(), clock.getStepMs());
+        return clock.advanceLogTimeMs(previousTimeMs);
+    }
+
+    private void assertOffsets(long expectedEarliestMs, long expectedLatestMs) {
+        assertThat(clock.getEarliestOffsetMs()).isEqualTo(expectedEarliestMs);
+        assertThat(clock.getLatestOffsetMs()).isEqualTo(expectedLatestMs);
     }
 }

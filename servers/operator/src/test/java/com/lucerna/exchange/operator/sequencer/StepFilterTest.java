@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StepFilterTest {
     @ParameterizedTest
-    @CsvSource({"3000, 30000", "54000, 54000", "86400000, 600000"})
+    @CsvSource({"3000, 5000", "54000, 5000", "-3600000, 36000", "86400000, 600000"})
     void confirmsASmallerStepSooner(long stepMs, long confirmationMs) {
         var filter = new StepFilter(0, 0);
 

@@ -29,6 +29,7 @@ public final class ExchangeDriver implements AutoCloseable {
     private final List<Output> outputs = new ArrayList<>();
     private final Map<Integer, LoginOutputDecoder> logins = new TreeMap<>();
     private final Map<Integer, Long> lastSequences = new TreeMap<>();
+    private List<EncodedMessage> clockInputs = List.of();
     private long position;
     private long timeMs = START_TIME_MS;
     private long adminSequence;
@@ -41,8 +42,10 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Executes one batch and returns its outputs. */
     public List<Output> executeInputs(EncodedMessage... inputs) {
-        List<Output> batchOutputs = Output.splitRecords(
-                executor.executeBatch(++position, timeMs, EncodedMessage.joinList(List.of(inputs))));
+        List<EncodedMessage> messages =
+                Stream.concat(clockInputs.stream(), Stream.of(inputs)).toList();
+        List<Output> batchOutputs =
+                Output.splitRecords(executor.executeBatch(++position, timeMs, EncodedMessage.joinList(messages)));
         outputs.addAll(batchOutputs);
         return batchOutputs;
     }
@@ -79,6 +82,11 @@ public final class ExchangeDriver implements AutoCloseable {
     /** Sets the log time of the following batches. */
     public void setTimeMs(long timeMs) {
         this.timeMs = timeMs;
+    }
+
+    /** Sets the bounds of the true time in the following batches, relative to their log time. */
+    public void setClockOffsets(long earliestOffsetMs, long latestOffsetMs) {
+        clockInputs = List.of(Inputs.encodeClock(earliestOffsetMs, latestOffsetMs));
     }
 
     /** Returns the outputs since the previous call. */

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.reference.driver;
 
+import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
@@ -12,6 +13,12 @@ import java.util.function.Consumer;
 /** Encodes log inputs. */
 public final class Inputs {
     private Inputs() {}
+
+    public static EncodedMessage encodeClock(long earliestOffsetMs, long latestOffsetMs) {
+        return EncodedMessage.encodeMessage(
+                new ClockInputEncoder(),
+                input -> input.earliestOffsetMs(earliestOffsetMs).latestOffsetMs(latestOffsetMs));
+    }
 
     public static EncodedMessage encodeSource(int shardId) {
         return EncodedMessage.encodeMessage(new SourceInputEncoder(), input -> input.shardId(shardId));

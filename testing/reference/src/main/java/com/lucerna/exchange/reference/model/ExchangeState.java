@@ -43,6 +43,9 @@ final class ExchangeState {
 
     long position;
     long nowMs;
+    long earliestMs;
+    long latestMs;
+    long steadyMs;
     long outageMs;
     long lastOrderId;
     long adminSequence;

@@ -38,7 +38,7 @@ final class Liquidation {
     /** Returns the largest position that can be liquidated now. */
     Optional<Position> selectPosition(Account account) {
         List<Position> livePositions = account.getNonzeroPositions().stream()
-                .filter(position -> position.market.isLive(state.nowMs))
+                .filter(position -> position.market.isLive(state.steadyMs))
                 .toList();
         return livePositions.stream()
                 .max(Comparator.comparingLong(Position::computeNotional)

@@ -233,7 +233,7 @@ final class Matching {
         Account filled = account.simulateFill(market, order.side, priceTicks, lots, fee);
         long equity = filled.computeEquity();
         long maintenanceMargin = filled.computeMaintenanceMargin();
-        boolean hasCollateral = !state.hasRules(RulesVersion.V3) || equity >= filled.computeCollateral(state.nowMs);
+        boolean hasCollateral = !state.hasRules(RulesVersion.V3) || equity >= filled.computeCollateral(state.steadyMs);
         if (lots <= account.getPosition(market).getReducibleLots(order.side)) {
             long previousMargin = account.computeMaintenanceMargin();
             boolean keepsMarginRatio = multiply(equity, previousMargin)

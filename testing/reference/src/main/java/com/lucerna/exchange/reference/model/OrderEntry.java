@@ -96,7 +96,7 @@ final class OrderEntry {
                 ResultCode.INVALID_QUANTITY);
         require(order.isMarket || market.isValidPrice(order.priceTicks), ResultCode.INVALID_PRICE);
         require(
-                order.timeInForce == TimeInForce.GTD ? order.expireTimeMs > state.nowMs : order.expireTimeMs == 0,
+                order.timeInForce == TimeInForce.GTD ? order.expireTimeMs > state.latestMs : order.expireTimeMs == 0,
                 ResultCode.INVALID_EXPIRY);
         require(market.markTicks != 0, ResultCode.NO_MARK_PRICE);
         require(
@@ -195,7 +195,7 @@ final class OrderEntry {
 
     private Order selectOrder(Account account, long orderId, String clientOrderId) {
         return state.findKnownOrder(account, orderId, clientOrderId)
-                .filter(order -> order.isActive() && !order.isExpired(state.nowMs))
+                .filter(order -> order.isActive() && !order.isExpired(state.earliestMs))
                 .orElseThrow(() -> new Rejection(ResultCode.ORDER_NOT_OPEN));
     }
 
@@ -209,6 +209,7 @@ final class OrderEntry {
         Order order = selectOrder(account, command.orderId(), command.clientOrderId());
         Market market = order.market;
         require(order.status == OrderStatus.OPEN, ResultCode.INVALID_TRIGGER);
+        require(!order.isExpired(state.latestMs), ResultCode.INVALID_EXPIRY);
         require(market.isAcceptingOrders(), ResultCode.MARKET_MODE);
         require(
                 Arithmetic.isInRange(command.quantityLots(), 0, market.parameters.maxOrderLots),
@@ -247,7 +248,7 @@ final class OrderEntry {
     List<Order> findDueTriggers() {
         return state.openOrders.values().stream()
                 .filter(order -> order.status == OrderStatus.UNTRIGGERED
-                        && order.market.isLive(state.nowMs)
+                        && order.market.isLive(state.steadyMs)
                         && order.isTriggerReached())
                 .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
                         .thenComparing(order -> order.triggerKind)

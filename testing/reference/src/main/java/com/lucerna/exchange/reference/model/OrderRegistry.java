@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class OrderRegistry {
     private static final int MAX_CLOSED_ORDERS = 1 << 20;
     private static final int MAX_KNOWN_ORDERS = (1 << 28) + MAX_CLOSED_ORDERS;
-    private static final long MAX_SERVED_GAP_MS = 1_000;
+
     private static final int INPUT_BYTES_PER_FORGOTTEN_ORDER = 16;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
     private static final int FORGET_SLICE_SIZE = 1024;
@@ -71,7 +71,7 @@ final class OrderRegistry {
             return Optional.ofNullable(
                     order.account.getPosition(order.market).voidReasons.get(order.side));
         }
-        return order.isExpired(state.nowMs) ? Optional.of(OrderReason.EXPIRED) : Optional.empty();
+        return order.isExpired(state.latestMs) ? Optional.of(OrderReason.EXPIRED) : Optional.empty();
     }
 
     /** Voids the account's orders in {@code marketId} (0 for all), and returns their number. */
@@ -116,10 +116,10 @@ final class OrderRegistry {
     /** Returns the expired and the voided orders, in removal order. */
     Stream<Order> findLapsedOrders() {
         Stream<Order> expiredOrders = state.openOrders.values().stream()
-                .filter(order -> order.isExpired(state.nowMs))
+                .filter(order -> order.isExpired(state.earliestMs))
                 .sorted(Comparator.comparingLong(order -> order.expireTimeMs));
         Stream<Order> voidedOrders = state.openOrders.values().stream()
-                .filter(order -> order.isVoided && !order.isExpired(state.nowMs))
+                .filter(order -> order.isVoided && !order.isExpired(state.earliestMs))
                 .sorted(Comparator.<Order>comparingInt(order -> order.account.id)
                         .thenComparingInt(order -> order.market.id)
                         .thenComparing(order -> order.side));
@@ -137,14 +137,6 @@ final class OrderRegistry {
     boolean isFull() {
         return state.hasRules(RulesVersion.V3)
                 && state.openOrders.size() + state.closedOrders.size() >= MAX_KNOWN_ORDERS;
-    }
-
-    /** Counts the part of the time since the previous batch that is not service time. */
-    void countOutage(long gapMs) {
-        if (state.hasRules(RulesVersion.V3)) {
-            boolean hasClients = state.sessions.stream().anyMatch(session -> session.isConnected);
-            state.outageMs += hasClients ? Math.max(0, gapMs - MAX_SERVED_GAP_MS) : gapMs;
-        }
     }
 
     /** Drops what rules version 2 does not keep. */

@@ -43,7 +43,7 @@ final class Pricing {
                 Market market = state.getMarket(entry.marketId());
                 require(market.isValidPrice(entry.priceTicks()), ResultCode.INVALID_PRICE);
                 if (!market.isRetired()) {
-                    storeSource(market, new Market.Source(keyId, entry.priceTicks(), state.nowMs));
+                    storeSource(market, new Market.Source(keyId, entry.priceTicks(), state.steadyMs));
                     updateIndex(market);
                 }
                 appliedCount++;
@@ -66,29 +66,29 @@ final class Pricing {
 
     private void updateIndex(Market market) {
         long[] freshPrices = market.sources.values().stream()
-                .filter(source -> market.isFresh(source.timeMs(), state.nowMs))
+                .filter(source -> market.isFresh(source.timeMs(), state.steadyMs))
                 .mapToLong(Market.Source::priceTicks)
                 .sorted()
                 .toArray();
         if (freshPrices.length < market.parameters.minSourceCount) {
             return;
         }
-        boolean wasFresh = market.hasFreshIndex(state.nowMs);
+        boolean wasFresh = market.hasFreshIndex(state.steadyMs);
         long previousMarkTicks = market.markTicks;
         market.indexTicks = (freshPrices[(freshPrices.length - 1) / 2] + freshPrices[freshPrices.length / 2]) / 2;
-        market.indexTimeMs = state.nowMs;
+        market.indexTimeMs = state.steadyMs;
 
         if (market.mode == MarketMode.OPEN
-                && state.nowMs / 1000 > market.lastSampleSecond
-                && state.nowMs >= state.graceEndTimeMs) {
-            market.lastSampleSecond = state.nowMs / 1000;
+                && state.steadyMs / 1000 > market.lastSampleSecond
+                && state.steadyMs >= state.graceEndTimeMs) {
+            market.lastSampleSecond = state.steadyMs / 1000;
             sampleBasis(market, computeMaxBasisTicks(market));
             if (market.parameters.fundingIntervalMs > 0) {
                 samplePremium(market);
             }
         }
         if (!isMarkFrozen(market)) {
-            moveMark(market, computeMarkTicks(market), !wasFresh || state.nowMs < state.graceEndTimeMs);
+            moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
         }
         events.emitPriceEvent(market);
         state.isScanRequested |= !wasFresh || market.markTicks != previousMarkTicks;
@@ -170,16 +170,19 @@ final class Pricing {
 
     void startFundingInterval(Market market) {
         long intervalMs = market.parameters.fundingIntervalMs;
-        market.nextFundingTimeMs = intervalMs == 0 ? 0 : (state.nowMs / intervalMs + 1) * intervalMs;
+        market.nextFundingTimeMs = intervalMs == 0 ? 0 : (state.latestMs / intervalMs + 1) * intervalMs;
         market.premiumSamplesPpb.clear();
     }
 
     void applyScheduledFunding() {
         for (Market market : state.markets.values()) {
-            if (market.nextFundingTimeMs == 0 || market.nextFundingTimeMs > state.nowMs) {
+            if (market.nextFundingTimeMs > state.latestMs + 2 * market.parameters.fundingIntervalMs) {
+                startFundingInterval(market);
+            }
+            if (market.nextFundingTimeMs == 0 || market.nextFundingTimeMs > state.earliestMs) {
                 continue;
             }
-            if (!market.premiumSamplesPpb.isEmpty() && market.isLive(state.nowMs)) {
+            if (!market.premiumSamplesPpb.isEmpty() && market.isLive(state.steadyMs)) {
                 long premiumPpb =
                         market.premiumSamplesPpb.stream().reduce(0L, Long::sum) / market.premiumSamplesPpb.size();
                 long periodRatePpb =

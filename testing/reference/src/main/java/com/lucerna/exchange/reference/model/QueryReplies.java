@@ -205,7 +205,7 @@ final class QueryReplies {
                     .maxOpenInterestLots(parameters.maxOpenInterestLots)
                     .maxBasisPpm(parameters.maxBasisPpm)
                     .minSourceCount(parameters.minSourceCount)
-                    .indexTimeMs(market.indexTimeMs);
+                    .indexTimeMs(market.indexTimeMs == 0 ? 0 : state.nowMs - (state.steadyMs - market.indexTimeMs));
         }
         MarketsReplyEncoder.TiersEncoder tierRows = reply.tiersCount(markets.stream()
                 .mapToInt(market -> market.parameters.tiers.size())

@@ -31,7 +31,6 @@ import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -51,6 +50,7 @@ public final class ReferenceEngine implements BatchExecutor {
     private final Pricing pricing = new Pricing(state, events);
     private final RiskScan riskScan =
             new RiskScan(state, registry, ledger, new Liquidation(state, events, registry, ledger, matching), pricing);
+    private final Clocks clocks = new Clocks(state);
     private final Timers timers = new Timers(state, registry);
     private final Sessions sessions = new Sessions(state, events);
     private final QueryReplies queryReplies = new QueryReplies(state);
@@ -66,15 +66,11 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public byte[] executeBatch(long position, long timeMs, byte[] inputs) {
         state.position = position;
-        registry.countOutage(Math.max(state.nowMs, timeMs) - state.nowMs);
-        if (state.hasRules(RulesVersion.V3) && state.nowMs > 0 && timeMs >= state.nowMs + 5_000) {
-            state.graceEndTimeMs = timeMs + 30_000;
-        }
-        state.isScanRequested |= state.nowMs < state.graceEndTimeMs && state.graceEndTimeMs <= timeMs;
-        state.nowMs = Math.max(state.nowMs, timeMs);
+        List<EncodedMessage> messages = EncodedMessage.splitList(inputs).orElse(List.of());
+        clocks.advanceClocks(timeMs, messages);
         pricing.applyScheduledFunding();
         timers.fireTimers();
-        executeInputs(EncodedMessage.splitList(inputs).orElse(List.of()));
+        executeInputs(messages);
         registry.removeLapsedOrders(inputs.length);
         state.chargedSteps.clear();
         orderEntry.fireTriggers();
@@ -157,12 +153,14 @@ public final class ReferenceEngine implements BatchExecutor {
 
     @Override
     public long getNextDeadlineMs() {
-        return Stream.of(
-                        state.timerDeadlinesMs.values().stream(),
+        Stream<Long> scheduledTimesMs = Stream.concat(
                         state.openOrders.values().stream().map(order -> order.expireTimeMs),
                         state.markets.values().stream().map(market -> market.nextFundingTimeMs))
-                .flatMap(Function.identity())
-                .filter(deadlineMs -> deadlineMs != 0)
+                .filter(timeMs -> timeMs != 0 && timeMs != Engine.NO_DEADLINE);
+        return Stream.concat(
+                        state.timerDeadlinesMs.values().stream().map(deadlineMs -> deadlineMs - state.steadyMs),
+                        scheduledTimesMs.map(timeMs -> timeMs - state.earliestMs))
+                .map(remainingMs -> state.nowMs + Math.min(remainingMs, Engine.NO_DEADLINE - state.nowMs))
                 .reduce(Engine.NO_DEADLINE, Math::min);
     }
 
@@ -173,7 +171,7 @@ public final class ReferenceEngine implements BatchExecutor {
             registry.clearLaterFields();
             riskScan.returnToVersion2();
             state.triggerCursor = 0;
-            state.graceEndTimeMs = 0;
+            clocks.returnToVersion2();
         }
     }
 

@@ -205,7 +205,7 @@ final class RiskScan {
             account.isLiquidating = false;
             return true;
         }
-        if (state.nowMs < state.graceEndTimeMs && account.computeEquity() >= 0 && !account.isLiquidating) {
+        if (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0 && !account.isLiquidating) {
             return true;
         }
         Optional<Position> position = liquidation.selectPosition(account);

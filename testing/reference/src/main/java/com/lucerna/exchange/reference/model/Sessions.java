@@ -135,7 +135,7 @@ final class Sessions {
         session.isConnected = false;
         if (session.cancelsOnDisconnect && !isCleanLogout) {
             state.timerDeadlinesMs.put(
-                    new ExchangeState.TimerId(true, session.id, 0), state.nowMs + state.disconnectGraceMs);
+                    new ExchangeState.TimerId(true, session.id, 0), state.steadyMs + state.disconnectGraceMs);
         }
     }
 
@@ -183,7 +183,7 @@ final class Sessions {
         }
         session.confirmedSequence = confirmedSequence;
         session.results.headMap(confirmedSequence, true).clear();
-        boolean isExpired = input.expiresAtMs() != 0 && state.nowMs > input.expiresAtMs();
+        boolean isExpired = input.expiresAtMs() != 0 && state.latestMs > input.expiresAtMs();
         for (int index = 0; index < commands.size(); index++) {
             long sequence = firstSequence + index;
             state.workCount = 0;

@@ -81,7 +81,7 @@ final class Solvency {
     long computeWithdrawable(Account account) {
         long reserve = Math.max(account.computeInitialMargin(), Math.ceilDiv(account.computeGrossNotional(), 10));
         if (state.hasRules(RulesVersion.V3)) {
-            reserve = Math.max(reserve, account.computeCollateral(state.nowMs));
+            reserve = Math.max(reserve, account.computeCollateral(state.steadyMs));
         }
         long held = computeHeldGain(account);
         if (account.id <= Limits.FEE_ACCOUNT_ID && isHolding) {

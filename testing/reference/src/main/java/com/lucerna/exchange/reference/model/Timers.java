@@ -28,15 +28,16 @@ final class Timers {
         var timerId = new ExchangeState.TimerId(false, account.id, command.marketId());
         state.timerDeadlinesMs.remove(timerId);
         if (command.timeoutMs() > 0) {
-            state.timerDeadlinesMs.put(timerId, state.nowMs + command.timeoutMs());
+            state.timerDeadlinesMs.put(timerId, state.steadyMs + command.timeoutMs());
         }
-        return Outcome.createFromCode(ResultCode.OK, state.timerDeadlinesMs.getOrDefault(timerId, 0L));
+        return Outcome.createFromCode(
+                ResultCode.OK, command.timeoutMs() == 0 ? 0 : state.latestMs + command.timeoutMs());
     }
 
     /** Returns the timers that are due, in firing order. */
     List<ExchangeState.TimerId> findDueTimers() {
         return state.timerDeadlinesMs.entrySet().stream()
-                .filter(timer -> timer.getValue() <= state.nowMs)
+                .filter(timer -> timer.getValue() <= state.steadyMs)
                 .sorted(Map.Entry.<ExchangeState.TimerId, Long>comparingByValue()
                         .thenComparing(timer -> timer.getKey().isDisconnect())
                         .thenComparingInt(timer -> timer.getKey().ownerId())

@@ -246,6 +246,16 @@ public final class Workload {
         return orderIds;
     }
 
+    /** Sends one request that changes nothing, and returns the code of its result. */
+    public ResultCode sendProbe() {
+        List<ResultCode> codes = new ArrayList<>();
+        traders.getFirst()
+                .client
+                .submit(new Commands().setDeadManSwitch(0, 0), List.of(result -> codes.add(result.code())));
+        waitUntil("the result of a probe", () -> !codes.isEmpty());
+        return codes.getFirst();
+    }
+
     /** Cancels an order of {@link #placeRestingOrders}, and runs {@code action} at the instant of the acknowledgment. */
     public void cancelRestingOrder(long orderId, Runnable action) {
         submitUntilAcknowledged(traders.getFirst().client, () -> new Commands().cancelOrder(orderId), action);

@@ -178,7 +178,7 @@ public final class MarginCalculator {
         int markTicks = market.getMarkTicks();
         long newPositionMargin = market.computeMaintenanceMargin(newLots, markTicks);
         long minEquity = getMinEquity(account) + pendingEquity + equityChange;
-        boolean needsFullCollateral = !markets.areAllLive(state.getNowMs()) && state.hasRules(RulesVersion.V3);
+        boolean needsFullCollateral = !markets.areAllLive(state.getSteadyMs()) && state.hasRules(RulesVersion.V3);
         if (!needsFullCollateral
                 && minEquity / 2 > AccountRecord.MAX_MAINTENANCE_MARGIN.get(account) + newPositionMargin
                 && minEquity <= EngineLimits.BALANCE_LIMIT - MAX_BOUND_ERROR) {
@@ -237,7 +237,7 @@ public final class MarginCalculator {
 
     /** Returns a position's maintenance margin, or its whole notional while it cannot be liquidated. */
     private long computeCollateral(Market market, long lots) {
-        return market.isLive(state.getNowMs())
+        return market.isLive(state.getSteadyMs())
                 ? market.computeMaintenanceMargin(lots, market.getMarkTicks())
                 : market.getNotional(Math.abs(lots), market.getMarkTicks());
     }

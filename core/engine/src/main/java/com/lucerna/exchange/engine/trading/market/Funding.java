@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
@@ -45,16 +46,20 @@ public final class Funding {
     }
 
     public void applyScheduledFunding() {
-        long nowMs = state.getNowMs();
-        if (state.markets.getNextFundingTimeMs() > nowMs) {
+        long earliestMs = RuleClocks.getEarliestMs(state.global);
+        long latestMs = RuleClocks.getLatestMs(state.global);
+        if (state.markets.getNextFundingTimeMs() > earliestMs
+                && state.markets.getFundingScheduleStartMs() <= latestMs) {
             return;
         }
         for (Market market : state.markets.getListedMarkets()) {
             long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
-            if (dueTimeMs != 0 && dueTimeMs <= nowMs) {
-                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(nowMs)) {
+            if (dueTimeMs != 0 && dueTimeMs <= earliestMs) {
+                if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(state.getSteadyMs())) {
                     applyRate(market, computeRatePpb(market));
                 }
+                restartInterval(market);
+            } else if (latestMs < market.getFundingScheduleStartMs()) {
                 restartInterval(market);
             }
         }
@@ -66,7 +71,8 @@ public final class Funding {
         long intervalMs = MarketRecord.FUNDING_INTERVAL_MS.get(market.record);
         market.prepareWrite();
         MarketRecord.NEXT_FUNDING_TIME_MS.set(
-                market.record, intervalMs == 0 ? 0 : (state.getNowMs() / intervalMs + 1) * intervalMs);
+                market.record,
+                intervalMs == 0 ? 0 : (RuleClocks.getLatestMs(state.global) / intervalMs + 1) * intervalMs);
         MarketRecord.PREMIUM_SUM_PPB.set(market.record, 0);
         MarketRecord.PREMIUM_COUNT.set(market.record, 0);
     }

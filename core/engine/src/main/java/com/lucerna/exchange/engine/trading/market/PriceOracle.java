@@ -104,12 +104,12 @@ public final class PriceOracle {
                 copySource(record, index - 1, index);
             }
         }
-        setSource(record, index, keyId, priceTicks, state.getNowMs());
+        setSource(record, index, keyId, priceTicks, state.getSteadyMs());
     }
 
     private void updatePrices(Market market) {
         long record = market.record;
-        long nowMs = state.getNowMs();
+        long nowMs = state.getSteadyMs();
         int freshCount = 0;
         for (int i = 0; i < MarketRecord.SOURCE_COUNT.get(record); i++) {
             MarketRecord.Source source = MarketRecord.SOURCES.get(i);

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
@@ -68,7 +69,7 @@ final class FillOrKillCheck {
     /** Lists the orders within reach until they have {@code neededLots}, and returns their lots. */
     private long collectMakers(OrderRequest request, Market market, long neededLots) {
         BookSide book = market.getBook(Sides.getOpposite(request.getSide()));
-        long nowMs = state.getNowMs();
+        long nowMs = RuleClocks.getLatestMs(state.global);
         long totalLots = 0;
         makerCount = 0;
         long maker = book.findFirstOrder(book.getBestLevelId());

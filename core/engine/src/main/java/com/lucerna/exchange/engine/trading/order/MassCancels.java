@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Timers;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -44,15 +45,15 @@ public final class MassCancels {
         if (command.timeoutMs() < 0 || command.timeoutMs() > MAX_TIMEOUT_MS) {
             return ResultCode.INVALID_EXPIRY;
         }
-        long deadlineMs = command.timeoutMs() == 0 ? 0 : state.getNowMs() + command.timeoutMs();
+        long deadlineMs = command.timeoutMs() == 0 ? 0 : state.getSteadyMs() + command.timeoutMs();
         state.timers.setDeadManDeadline(state.accounts.claimPosition(accountId, command.marketId()), deadlineMs);
-        result.setValue(deadlineMs);
+        result.setValue(deadlineMs == 0 ? 0 : RuleClocks.getLatestMs(state.global) + command.timeoutMs());
         return ResultCode.OK;
     }
 
     public void fireDueTimers() {
         Timers timers = state.timers;
-        for (int i = 0; i < MAX_TIMERS_PER_BATCH && timers.isDue(state.getNowMs()); i++) {
+        for (int i = 0; i < MAX_TIMERS_PER_BATCH && timers.isDue(state.getSteadyMs()); i++) {
             long owner = timers.getNextOwner();
             if (timers.isNextDisconnectTimer()) {
                 timers.disarmDisconnectTimer(owner);

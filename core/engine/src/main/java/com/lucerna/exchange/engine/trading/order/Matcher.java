@@ -4,12 +4,12 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ExchangeState;
-import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.Ledger;
@@ -151,7 +151,7 @@ public final class Matcher {
     /** Returns the reason for which the order closes, or null if it has lots left and reaches no more orders. */
     private @Nullable OrderReason takeSteps(long order, Market market, BookSide oppositeBook) {
         int stepLimit = budget.getStepLimit(OrderRecord.ACCOUNT_ID.get(order));
-        long nowMs = GlobalRecord.TIME_MS.get(global);
+        long nowMs = RuleClocks.getLatestMs(global);
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
             if (openOrders.isVoidedOrExpired(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
@@ -181,7 +181,7 @@ public final class Matcher {
     }
 
     private @Nullable OrderReason takeStep(long taker, long maker, Market market) {
-        if (openOrders.isVoidedOrExpired(maker, GlobalRecord.TIME_MS.get(global))) {
+        if (openOrders.isVoidedOrExpired(maker, RuleClocks.getLatestMs(global))) {
             remover.removeVoidedOrExpired(maker, market);
             return null;
         }

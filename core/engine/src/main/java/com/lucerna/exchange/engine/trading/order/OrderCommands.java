@@ -17,6 +17,7 @@ import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
@@ -137,6 +138,9 @@ public final class OrderCommands {
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             return ResultCode.INVALID_TRIGGER;
         }
+        if (openOrders.isVoidedOrExpired(order, RuleClocks.getLatestMs(global))) {
+            return ResultCode.INVALID_EXPIRY;
+        }
         Market market = markets.getMarket(OrderRecord.MARKET_ID.get(order));
         if (!market.hasMode(MarketMode.OPEN) && !market.hasMode(MarketMode.POST_ONLY)) {
             return ResultCode.MARKET_MODE;
@@ -193,7 +197,7 @@ public final class OrderCommands {
         long order = findKnownOrder(knownOrders, input, accountId, message);
         boolean isChangeable = order != NO_RECORD
                 && OrderRecord.isOpen(order)
-                && !openOrders.isVoidedOrExpired(order, GlobalRecord.TIME_MS.get(global));
+                && !openOrders.isVoidedOrExpired(order, RuleClocks.getEarliestMs(global));
         return isChangeable ? order : NO_RECORD;
     }
 
@@ -210,7 +214,7 @@ public final class OrderCommands {
             return ResultCode.INVALID_PRICE;
         }
         if ((attributes & OrderRecord.HAS_EXPIRY) != 0
-                ? expireTimeMs <= GlobalRecord.TIME_MS.get(global)
+                ? expireTimeMs <= RuleClocks.getLatestMs(global)
                 : expireTimeMs != 0) {
             return ResultCode.INVALID_EXPIRY;
         }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
@@ -98,7 +99,7 @@ public final class OrderRemover {
     }
 
     public boolean hasDueRemovals() {
-        return openOrders.findNextRemoval(GlobalRecord.TIME_MS.get(global)) != NO_RECORD;
+        return openOrders.findNextRemoval(RuleClocks.getEarliestMs(global)) != NO_RECORD;
     }
 
     /** Removes one slice of expired and voided orders. */
@@ -106,7 +107,7 @@ public final class OrderRemover {
         int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
         long order;
         for (int i = 0;
-                i < maxCount && (order = openOrders.findNextRemoval(GlobalRecord.TIME_MS.get(global))) != NO_RECORD;
+                i < maxCount && (order = openOrders.findNextRemoval(RuleClocks.getEarliestMs(global))) != NO_RECORD;
                 i++) {
             prefetcher.prefetchNext();
             removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));

@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.OrderRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -84,13 +85,13 @@ public final class Triggers {
         SortedIndex triggers = market.getTriggers(triggerKind);
         boolean isDue = !triggers.isEmpty()
                 && triggers.getFirstMajor() <= Market.getTriggerSign(triggerKind) * market.getMarkTicks()
-                && market.isLive(state.getNowMs());
+                && market.isLive(state.getSteadyMs());
         return isDue ? state.knownOrders.table.getRecord(triggers.getFirstValue()) : NO_RECORD;
     }
 
     /** Returns the number of steps. */
     private int fireOrder(long order, Market market) {
-        if (state.openOrders.isVoidedOrExpired(order, state.getNowMs())) {
+        if (state.openOrders.isVoidedOrExpired(order, RuleClocks.getLatestMs(state.global))) {
             remover.removeVoidedOrExpired(order, market);
             return 0;
         }

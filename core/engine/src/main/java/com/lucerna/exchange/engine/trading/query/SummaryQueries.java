@@ -8,6 +8,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.protocol.Limits;
@@ -141,7 +142,7 @@ final class SummaryQueries {
         return accountId;
     }
 
-    private static void describeMarket(Market market, MarketsReplyEncoder.MarketsEncoder row) {
+    private void describeMarket(Market market, MarketsReplyEncoder.MarketsEncoder row) {
         long record = market.record;
         row.marketId(market.id)
                 .mode(MarketMode.get((short) MarketRecord.MODE.get(record)))
@@ -172,6 +173,6 @@ final class SummaryQueries {
                 .maxOpenInterestLots(MarketRecord.MAX_OPEN_INTEREST_LOTS.get(record))
                 .maxBasisPpm(MarketRecord.MAX_BASIS_PPM.get(record))
                 .minSourceCount(MarketRecord.MIN_SOURCE_COUNT.get(record))
-                .indexTimeMs(MarketRecord.INDEX_TIME_MS.get(record));
+                .indexTimeMs(RuleClocks.convertToLogTimeMs(state.global, MarketRecord.INDEX_TIME_MS.get(record)));
     }
 }

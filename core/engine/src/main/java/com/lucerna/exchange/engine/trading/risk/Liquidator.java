@@ -14,6 +14,7 @@ import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
 import com.lucerna.exchange.engine.trading.account.Ledger;
@@ -146,7 +147,7 @@ public final class Liquidator {
             long maker = book.findFirstOrder(book.getBestLevelId());
             makers.prefetchSuccessors(book, maker);
             // The account's own orders were voided when its liquidation began, so there is no self-trade.
-            if (state.openOrders.isVoidedOrExpired(maker, state.getNowMs())) {
+            if (state.openOrders.isVoidedOrExpired(maker, RuleClocks.getLatestMs(state.global))) {
                 remover.removeVoidedOrExpired(maker, market);
             } else if (matcher.prepareTrade(trade, maker, market, getPositionLots(), 0)) {
                 long fullPenalty = ledger.getInsuranceCash() > EngineLimits.BALANCE_LIMIT
@@ -228,7 +229,7 @@ public final class Liquidator {
         for (int marketId = 0;
                 (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
             Market market = state.markets.getMarket(marketId);
-            if (!market.isLive(state.getNowMs())) {
+            if (!market.isLive(state.getSteadyMs())) {
                 if (state.hasRules(RulesVersion.V3)) {
                     continue;
                 }

@@ -1,0 +1,130 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultDecoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.reference.driver.Commands;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClockScenarioTest extends ScenarioSupport {
+    private static final long HOUR_MS = 3_600_000;
+    private static final long DAY_MS = 24 * HOUR_MS;
+
+    @Test
+    void orderThatExpiredDuringASuspensionDoesNotTrade() {
+        createAmpleTraders(A, B);
+        long orderId = placeExpiringBid(driver.getTimeMs() + 30_000).orderId();
+
+        driver.setClockOffsets(0, 54_000);
+
+        assertThat(driver.sendCommand(A, Commands.encodeAmend(orderId, "", 0, convertToTicks(101)))
+                        .code())
+                .isEqualTo(ResultCode.INVALID_EXPIRY);
+        assertThat(placeExpiringBid(driver.getTimeMs() + 30_000).code()).isEqualTo(ResultCode.INVALID_EXPIRY);
+        assertThat(placeOrder(B, Side.SELL, 1, 100).filledLots()).isZero();
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.EXPIRED);
+    }
+
+    @Test
+    void suspensionMakesPricesStaleAndStartsOneGracePeriod() {
+        parameters.indexTimeoutMs = 40_000;
+        applyParameters();
+        createTrader(A, 1_600);
+        createAmpleTraders(B);
+        executeTrade(A, B, 100, 100);
+        assertThat(driver.queryAccount(A).withdrawable()).isEqualTo(convertToCash(600));
+
+        driver.setClockOffsets(0, 54_000);
+        driver.executeInputs();
+        assertThat(driver.queryAccount(A).withdrawable()).isZero();
+        reportPrice(1, 86);
+        driver.advanceTimeWithoutOutage(5_000);
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(54_000);
+        driver.advanceTimeWithoutOutage(24_999);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+
+        driver.advanceTime(1);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MS, -DAY_MS})
+    void twoSecondsOfWrongClocksExpireNoOrderAndPayNoFunding(long stepMs) {
+        long fundingTimeMs = startHourlyFunding();
+        createAmpleTraders(A, B);
+        placeExpiringBid(driver.getTimeMs() + HOUR_MS);
+        long cancelledOrderId = placeExpiringBid(driver.getTimeMs() + HOUR_MS).orderId();
+
+        driver.setClockOffsets(Math.min(0, stepMs), Math.max(0, stepMs));
+        driver.advanceTimeWithoutOutage(2_000);
+        driver.sendCommand(A, Commands.encodeCancel(cancelledOrderId, ""));
+        driver.setClockOffsets(0, 0);
+
+        assertThat(placeOrder(B, Side.SELL, 2, 100).filledLots()).isEqualTo(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.CANCEL_REQUESTED);
+        assertThat(driver.queryMarket(1).fundingRatePpb()).isZero();
+        assertThat(driver.queryMarket(1).nextFundingTimeMs()).isEqualTo(fundingTimeMs);
+    }
+
+    @Test
+    void expiriesTimersAndFundingFollowTheClocksWhileTheLogIsADayAhead() {
+        long trueTimeMs = driver.getTimeMs();
+        createAmpleTraders(A, B);
+        driver.advanceTime(DAY_MS);
+        long fundingTimeMs = startHourlyFunding() - DAY_MS;
+        long leadMs = driver.getTimeMs() - trueTimeMs;
+        driver.setClockOffsets(-leadMs, -leadMs);
+        assertThat(placeExpiringBid(trueTimeMs + 3_000).code()).isEqualTo(ResultCode.OK);
+        assertThat(executor.getNextDeadlineMs()).isEqualTo(driver.getTimeMs() + 3_000);
+        placeOrder(B, Side.SELL, 1, 101);
+        assertThat(driver.sendCommand(B, Commands.encodeDeadManSwitch(0, 2_000)).value())
+                .isEqualTo(trueTimeMs + 2_000);
+        assertThat(driver.queryMarket(1).nextFundingTimeMs()).isEqualTo(fundingTimeMs);
+
+        for (int elapsedMs = 500; elapsedMs <= 3_000; elapsedMs += 500) {
+            leadMs -= 250;
+            driver.setClockOffsets(-leadMs, -leadMs);
+            driver.advanceTime(250);
+            assertThat(describeBook())
+                    .isEqualTo(elapsedMs < 2_000 ? "1@100 | 1@101" : elapsedMs < 3_000 ? "1@100 |" : "|");
+        }
+    }
+
+    @Test
+    void pricesAreStaleAfterARestartWithClocksThatWereSetBack() {
+        parameters.indexTimeoutMs = 40_000;
+        applyParameters();
+        createTrader(A, 1_600);
+        createAmpleTraders(B);
+        executeTrade(A, B, 100, 100);
+
+        driver.setClockOffsets(-DAY_MS, -DAY_MS);
+        driver.executeInputs();
+
+        assertThat(driver.queryAccount(A).withdrawable()).isZero();
+    }
+
+    /** Takes one premium sample, and returns the time of the next funding. */
+    private long startHourlyFunding() {
+        parameters.fundingIntervalMs = HOUR_MS;
+        applyParameters();
+        driver.advanceTime(1_000);
+        reportPrice(1, 100);
+        return driver.queryMarket(1).nextFundingTimeMs();
+    }
+
+    private ResultDecoder placeExpiringBid(long expireTimeMs) {
+        return placeOrder(A, Side.BUY, 1, 100, order -> {
+            order.timeInForce = TimeInForce.GTD;
+            order.expireTimeMs = expireTimeMs;
+        });
+    }
+}
