@@ -9,12 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One hop of an echo chain. The last hop returns each message. Any other forwards it to all its next hops and returns
- * the first reply, as a leader does with its two followers.
+ * One hop of an echo chain. The last hop returns each message. Any other forwards it either to all its next hops, and
+ * replies when they and it form a majority, as a leader does; or to the leader among them, as a gateway does.
  */
 public final class EchoServer implements AutoCloseable {
     /** About the size of an order. A message starts with its big-endian sequence number, from 1. */
@@ -25,9 +26,13 @@ public final class EchoServer implements AutoCloseable {
 
     private final ServerSocket listener;
     private final List<InetSocketAddress> nextHops;
+    private final @Nullable IntSupplier leaderIndex;
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
 
-    public EchoServer(InetSocketAddress address, List<InetSocketAddress> nextHops) throws IOException {
+    /** {@code leaderIndex} selects the only next hop of each message. If it is null, all get the message. */
+    public EchoServer(InetSocketAddress address, List<InetSocketAddress> nextHops, @Nullable IntSupplier leaderIndex)
+            throws IOException {
+        this.leaderIndex = leaderIndex;
         this.nextHops = nextHops;
         listener = new ServerSocket(address.getPort(), MAX_CONNECTION_COUNT, address.getAddress());
     }
@@ -77,16 +82,17 @@ public final class EchoServer implements AutoCloseable {
         List<Socket> targets = new ArrayList<>();
         try {
             client.setTcpNoDelay(true);
-            var lastReplySequence = new AtomicLong();
+            long[] replyCounts = new long[nextHops.size()];
             for (InetSocketAddress nextHop : nextHops) {
                 Socket target = connectSocket(nextHop);
+                int hopIndex = targets.size();
                 targets.add(target);
-                Thread.ofPlatform().daemon().start(() -> returnReplies(target, client, lastReplySequence));
+                Thread.ofPlatform().daemon().start(() -> returnReplies(target, client, hopIndex, replyCounts));
             }
             List<Socket> receivers = targets.isEmpty() ? List.of(client) : targets;
             ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
             while (readMessage(client, message.array())) {
-                for (Socket receiver : receivers) {
+                for (Socket receiver : leaderIndex == null ? receivers : List.of(targets.get(leaderIndex.getAsInt()))) {
                     receiver.getOutputStream().write(message.array());
                 }
             }
@@ -99,12 +105,12 @@ public final class EchoServer implements AutoCloseable {
         }
     }
 
-    private static void returnReplies(Socket target, Socket client, AtomicLong lastReplySequence) {
+    private void returnReplies(Socket target, Socket client, int hopIndex, long[] replyCounts) {
         ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
         try {
             while (readMessage(target, message.array())) {
                 synchronized (client) {
-                    if (lastReplySequence.compareAndSet(message.getLong(0) - 1, message.getLong(0))) {
+                    if (leaderIndex != null || completesMajority(++replyCounts[hopIndex], replyCounts)) {
                         client.getOutputStream().write(message.array());
                     }
                 }
@@ -112,5 +118,14 @@ public final class EchoServer implements AutoCloseable {
         } catch (IOException _) {
             // The other next hops go on answering.
         }
+    }
+
+    /** Each hop replies in order, so its reply number {@code replyCount} answers the same message as any other's. */
+    private static boolean completesMajority(long replyCount, long[] replyCounts) {
+        int hopCount = 0;
+        for (long otherCount : replyCounts) {
+            hopCount += otherCount >= replyCount ? 1 : 0;
+        }
+        return hopCount == (replyCounts.length + 1) / 2;
     }
 }
