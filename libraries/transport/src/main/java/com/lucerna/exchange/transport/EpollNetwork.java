@@ -8,6 +8,7 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * The production {@link Network}: Netty's epoll handler, sockets and BoringSSL engine, driven by the polling thread
@@ -47,12 +49,16 @@ public final class EpollNetwork implements Network {
 
     private record Timer(long deadlineNs, Runnable action) {}
 
+    private record DeferredFlush(long dueNs, TlsLink link) {}
+
     final SourceQuota<TlsLink> anonymousLinks;
     /**
      * A link ends before it has sent this much, and its owner reconnects. RFC 8446 §5.5 allows an AES-GCM key 362 GiB, and
      * the binding of BoringSSL cannot start a key update.
      */
     long maxKeyBytes = 256L << 30;
+
+    Function<Socket, RoundTripTimes> roundTripReader = SocketOptions::readRoundTripTimes;
 
     private final TlsCredentials credentials;
     private final IoHandler ioHandler;
@@ -61,6 +67,9 @@ public final class EpollNetwork implements Network {
     private final Set<Selectable> selectables = new HashSet<>();
     private final ArrayDeque<Selectable> scheduled = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNs));
+    private final PriorityQueue<DeferredFlush> deferredFlushes =
+            new PriorityQueue<>(Comparator.comparingLong(DeferredFlush::dueNs));
+
     /** The results of handshake steps, and evictions: at most one of each for a link. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
@@ -113,7 +122,7 @@ public final class EpollNetwork implements Network {
         isPolling = true;
         releasedSocketCount = 0;
         try {
-            int eventCount = runTasks() + runTimers();
+            int eventCount = runDeferredFlushes() + runTasks() + runTimers();
             for (int remaining = scheduled.size(); remaining > 0 && !isClosed; remaining--) {
                 scheduled.removeFirst().runScheduled();
                 eventCount++;
@@ -140,8 +149,10 @@ public final class EpollNetwork implements Network {
 
     /** Blocks while {@code canBlock} holds, until there is something to poll, {@link #wake()} or the timeout. */
     void awaitEvents(long timeoutNs, BooleanSupplier canBlock) {
-        if (timeoutNs > 0 && !isClosed && scheduled.isEmpty()) {
-            selectEvents(timeoutNs, canBlock);
+        DeferredFlush flush = deferredFlushes.peek();
+        long blockNs = flush == null ? timeoutNs : Math.min(timeoutNs, flush.dueNs() - System.nanoTime());
+        if (blockNs > 0 && !isClosed && scheduled.isEmpty()) {
+            selectEvents(blockNs, canBlock);
             hasFreshEvents = true;
         }
     }
@@ -154,6 +165,10 @@ public final class EpollNetwork implements Network {
     void submit(Runnable task) {
         tasks.add(task);
         wake();
+    }
+
+    void deferFlush(TlsLink link, long dueNs) {
+        deferredFlushes.add(new DeferredFlush(dueNs, link));
     }
 
     void addTimer(long delayNs, Runnable action) {
@@ -219,6 +234,18 @@ public final class EpollNetwork implements Network {
             task.run();
         }
         return taskCount;
+    }
+
+    private int runDeferredFlushes() {
+        if (deferredFlushes.isEmpty()) {
+            return 0;
+        }
+        long nowNs = System.nanoTime();
+        int flushCount = 0;
+        for (; !deferredFlushes.isEmpty() && deferredFlushes.element().dueNs() - nowNs <= 0; flushCount++) {
+            deferredFlushes.remove().link().runDeferredFlush();
+        }
+        return flushCount;
     }
 
     private int runTimers() {

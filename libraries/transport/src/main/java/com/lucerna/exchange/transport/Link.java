@@ -29,7 +29,10 @@ public interface Link {
         return false;
     }
 
-    /** Writes all frames sent since the last flush with as few system calls as possible. Free if there are none. */
+    /**
+     * Writes all frames sent since the last flush with as few system calls as possible. Free if there are none. On a busy link
+     * to another host, a later {@link Network#poll} may make the write, at most 4 ms later.
+     */
     void flush();
 
     /** Returns the bytes sent but not yet accepted by the socket. The sender uses it to bound the queue. */

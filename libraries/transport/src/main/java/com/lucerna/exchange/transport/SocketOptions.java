@@ -4,19 +4,27 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.NotYetConnectedException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** The TCP settings of a connection. The constants are those of Linux, in {@code tcp(7)}. */
 final class SocketOptions {
     private static final int IPPROTO_TCP = 6;
+    private static final int TCP_INFO = 11;
     private static final int TCP_CONGESTION = 13;
     private static final int TCP_USER_TIMEOUT = 18;
     private static final int TCP_KEEPIDLE = 4;
     private static final int TCP_KEEPINTVL = 5;
     private static final int INTERNAL_KEEPALIVE_S = 3;
     private static final int INTERNAL_USER_TIMEOUT_MS = 15_000;
+
+    // Offsets in the kernel's struct tcp_info.
+    private static final int TCPI_RTT_OFFSET = 68;
+    private static final int TCPI_MIN_RTT_OFFSET = 148;
 
     private SocketOptions() {}
 
@@ -45,6 +53,19 @@ final class SocketOptions {
             socket.setIntOpt(IPPROTO_TCP, TCP_KEEPINTVL, INTERNAL_KEEPALIVE_S);
             socket.setIntOpt(IPPROTO_TCP, TCP_USER_TIMEOUT, INTERNAL_USER_TIMEOUT_MS);
         }
+    }
+
+    static RoundTripTimes readRoundTripTimes(Socket socket) {
+        ByteBuffer info =
+                ByteBuffer.allocate(TCPI_MIN_RTT_OFFSET + Integer.BYTES).order(ByteOrder.nativeOrder());
+        try {
+            socket.getRawOpt(IPPROTO_TCP, TCP_INFO, info);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read TCP_INFO", e);
+        }
+        return new RoundTripTimes(
+                TimeUnit.MICROSECONDS.toNanos(info.getInt(TCPI_MIN_RTT_OFFSET)),
+                TimeUnit.MICROSECONDS.toNanos(info.getInt(TCPI_RTT_OFFSET)));
     }
 
     /** Makes reads return what has arrived and then the end of the stream. */

@@ -46,6 +46,7 @@ final class TlsLink extends Selectable implements Link {
     private final boolean isServer;
     private final int maxFrameBytes;
     private final LinkBuffers buffers;
+    private final WritePacer pacer;
     private State state = State.CONNECTING;
     private String closeReason = "";
     /** Whether the listener knows this link, and so is owed an {@code onClose}. */
@@ -65,6 +66,7 @@ final class TlsLink extends Selectable implements Link {
     private boolean isReadPending;
 
     private boolean isSocketFull;
+    private boolean isFlushDeferred;
     private boolean hasWriteFailed;
 
     TlsLink(EpollNetwork network, LinkKind kind, LinkListener listener, boolean isServer) {
@@ -74,6 +76,7 @@ final class TlsLink extends Selectable implements Link {
         this.isServer = isServer;
         this.maxFrameBytes = isServer ? kind.getMaxFrameBytesToServer() : kind.getMaxFrameBytesToClient();
         this.buffers = network.getBuffers();
+        this.pacer = new WritePacer(System::nanoTime, () -> network.roundTripReader.apply(getSocket()));
     }
 
     void accept(Socket socket, Object source) {
@@ -186,6 +189,23 @@ final class TlsLink extends Selectable implements Link {
 
     @Override
     public void flush() {
+        if (output == null || isSocketFull || state != State.OPEN) {
+            return;
+        }
+        if (pacer.tryStartWrite(output.getSize())) {
+            writeOutput();
+        } else if (!isFlushDeferred) {
+            isFlushDeferred = true;
+            network.deferFlush(this, pacer.getDueNs());
+        }
+    }
+
+    void runDeferredFlush() {
+        isFlushDeferred = false;
+        flush();
+    }
+
+    private void flushImmediately() {
         if (output != null && !isSocketFull && state == State.OPEN) {
             writeOutput();
         }
@@ -237,7 +257,7 @@ final class TlsLink extends Selectable implements Link {
 
     @Override
     public void close() {
-        flush();
+        flushImmediately();
         beginClose("closed locally");
     }
 
@@ -270,7 +290,7 @@ final class TlsLink extends Selectable implements Link {
 
     @Override
     void abort() {
-        flush();
+        flushImmediately();
         state = State.CLOSED;
         if (runningStep == null || runningStep.getAndSet(true)) {
             releaseResources();
@@ -399,7 +419,7 @@ final class TlsLink extends Selectable implements Link {
             long frameBytes = Integer.toUnsignedLong(buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN));
             if (frameBytes > maxFrameBytes) {
                 listener.onOversizedFrame(this, frameBytes);
-                flush();
+                flushImmediately();
                 beginClose("frameBytes=" + frameBytes + " exceeds maxFrameBytes=" + maxFrameBytes);
                 return;
             }

@@ -73,6 +73,36 @@ class EpollNetworkTest {
     }
 
     @Test
+    void writesPacedFramesInALaterPollOrAtTheClose() {
+        Link link = openInternalLink();
+        List<RoundTripTimes> kernelTimes = new ArrayList<>();
+        ((EpollNetwork) networks.getLast()).roundTripReader = socket -> {
+            kernelTimes.add(SocketOptions.readRoundTripTimes(socket));
+            return new RoundTripTimes(8_000_000, 8_000_000);
+        };
+
+        int polledCount = sendUntilDeferred(link);
+        pollUntil(() -> server.frames.size() == polledCount);
+        int closedCount = sendUntilDeferred(link);
+        link.close();
+        pollUntil(() -> !server.closeReasons.isEmpty());
+
+        assertThat(server.frames).hasSize(polledCount + closedCount);
+        assertThat(kernelTimes.getFirst().minNs())
+                .isBetween(1L, kernelTimes.getFirst().smoothedNs());
+    }
+
+    private static int sendUntilDeferred(Link link) {
+        int frameCount = 0;
+        for (; link.getQueuedBytes() == 0; frameCount++) {
+            assertThat(frameCount).isLessThan(1_000);
+            send(link, new byte[1]);
+            link.flush();
+        }
+        return frameCount;
+    }
+
+    @Test
     void appliesBackpressureWhileReadsAreDisabled() {
         Link link = openInternalLink();
         Link serverLink = server.links.getFirst();
