@@ -80,6 +80,12 @@ public interface Engine extends AutoCloseable {
     /** Returns the number of orders that rest in all books. */
     long getRestingOrderCount();
 
+    /** Returns the highest id that an order has had, or 0 before the first. */
+    long getLastOrderId();
+
+    /** Returns the first account from {@code minAccountId} on with orders that a mass cancel has yet to remove, or -1. */
+    int findAccountWithVoidedOrders(int minAccountId);
+
     /**
      * Switches to copy-on-write, in microseconds, and returns the state as of this call. Call it between batches.
      *

@@ -27,7 +27,8 @@ public record ArchiveDirectory(Path root) {
 
     /** Creates what is missing. Only the owner may read the subdirectories, which hold every account's orders. */
     public void initializeDirectory(String exchangeId) throws IOException {
-        for (Path directory : List.of(getLogDirectory(), getSnapshotDirectory(), getIndexDirectory())) {
+        for (Path directory : List.of(
+                getLogDirectory(), getSnapshotDirectory(), getIndexDirectory(), getIndexCheckpointDirectory())) {
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
@@ -55,5 +56,9 @@ public record ArchiveDirectory(Path root) {
 
     public Path getIndexDirectory() {
         return root.resolve("index");
+    }
+
+    public Path getIndexCheckpointDirectory() {
+        return root.resolve("index-checkpoints");
     }
 }

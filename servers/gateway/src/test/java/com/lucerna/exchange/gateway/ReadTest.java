@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryEncoder;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -37,6 +43,26 @@ class ReadTest {
         fixture.publishThrough(11);
         fixture.advance(5);
         assertThat(client.takeReceived()).containsExactly("read at 11: depth 11 bids 99 asks 101");
+    }
+
+    @Test
+    void neverSendsAHistoryReadToAnOperatorWhenItsRetryIsDue() {
+        List<MemoryNetwork.MemoryLink> archiveLinks = new ArrayList<>();
+        fixture.network.addServer(ShardFixture.ARCHIVE_ADDRESS, link -> {
+            link.peer = new PeerIdentity(PeerIdentity.Role.ARCHIVE, 0, 0);
+            archiveLinks.add(link);
+        });
+        TestClient client = fixture.logIn(1, 0);
+        fixture.publishThrough(11);
+        client.sendRead(encode(
+                new HistoryQueryEncoder(),
+                query -> query.kind(HistoryKind.TRADES).maxCount(1)));
+        // The empty reply schedules a retry, and the second reply arrives before that is due.
+        fixture.leader.answerQueries(List.of(new byte[0], encode(new ExchangeReplyEncoder(), _ -> {})));
+        fixture.advance(20);
+        assertThat(archiveLinks.getFirst().flushedFrames).hasSize(1);
+        assertThat(fixture.operators).allMatch(operator -> operator.feedPort.queriedAccountIds.isEmpty());
+        assertThat(client.takeReceived()).isEmpty();
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 final class ShardFixture {
     static final byte[] MASTER_SECRET = new byte[32];
     static final byte[] PREVIOUS_MASTER_SECRET = {1};
+    static final InetSocketAddress ARCHIVE_ADDRESS = InetSocketAddress.createUnresolved("archive", 1);
     static final ApiKey KEY = ApiKey.derive(MASTER_SECRET, 5);
 
     private static final int STATUS_INTERVAL_MS = 50;
@@ -94,6 +95,7 @@ final class ShardFixture {
                 new Metrics());
         gateway.setRelays(relays);
         gateway.setHistory(history);
+        gateway.setArchives(List.of(ARCHIVE_ADDRESS));
         relays.forEach(relay -> network.addServer(relay.address(), link -> {
             link.peer = relay.identity();
             relayLinks.add(link);

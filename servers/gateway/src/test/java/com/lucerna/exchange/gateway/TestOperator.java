@@ -89,9 +89,13 @@ final class TestOperator {
 
     /** Answers every query received so far, as after all earlier inputs. */
     void answerQueries() {
+        answerQueries(List.of(encode(new QueryErrorEncoder(), error -> error.code(ResultCode.OK))));
+    }
+
+    /** Sends all {@code replies} for each query. */
+    void answerQueries(List<byte[]> replies) {
         readFrames();
-        byte[] reply = encode(new QueryErrorEncoder(), error -> error.code(ResultCode.OK));
-        queryIds.forEach(queryId -> orderLink.deliver(encodeReply(queryId, position, reply)));
+        queryIds.forEach(queryId -> replies.forEach(reply -> orderLink.deliver(encodeReply(queryId, position, reply))));
         queryIds.clear();
     }
 

@@ -8,6 +8,7 @@ import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.execution.FeedQueries;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.feed.FeedAgent;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.sequencer.OrderNetworks;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
@@ -143,9 +144,8 @@ public final class OperatorNode {
         consensus.coordinator.requestAbort(announcementId);
     }
 
-    /** Keeps the log for an archive that has not connected yet. Call it before the agents start. */
-    public void expectArchive() {
-        consensus.candidates.getArchivePin().enablePin();
+    public ArchivePin getArchivePin() {
+        return consensus.candidates.getArchivePin();
     }
 
     /** Hands leadership to another operator before a planned stop. Any thread may call it. */

@@ -83,6 +83,16 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public long getLastOrderId() {
+        return delegate.getLastOrderId();
+    }
+
+    @Override
+    public int findAccountWithVoidedOrders(int minAccountId) {
+        return delegate.findAccountWithVoidedOrders(minAccountId);
+    }
+
+    @Override
     public FrozenState freeze() {
         return delegate.freeze();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.archive.history.HistoryIndexer;
 import com.lucerna.exchange.archive.history.HistoryReader;
+import com.lucerna.exchange.archive.index.IndexCheckpoints;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogWriter;
@@ -26,6 +27,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
@@ -37,30 +39,41 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A random history that is executed once, and then archived and indexed in any order that a test chooses. */
 final class ArchivedHistory implements AutoCloseable {
     private final List<LogEntry> entries = new ArrayList<>();
-    private final List<Long> statePositions = new ArrayList<>();
+    final List<Long> statePositions = new ArrayList<>();
     private final Map<Integer, List<AccountEvent>> eventsByAccount = new TreeMap<>();
+    private final List<Map<Integer, Long>> openOrderCounts = new ArrayList<>();
     private final ReferenceEngine reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+    final NavigableMap<Long, List<byte[]>> fillsByPosition = new TreeMap<>();
     private final ArchivedLog log;
-    private final LogWriter writer;
+    final LogWriter writer;
     final IndexStore store;
-    private HistoryIndexer indexer;
+    HistoryIndexer indexer;
     private long timeNs;
     long expiryTimeMs;
+    boolean isAlarmExpected;
 
     ArchivedHistory(Path directory, long seed, int batchCount) throws IOException {
+        this(directory, seed, batchCount, RulesVersion.CURRENT);
+    }
+
+    /** {@code releaseRulesVersion} only selects the index checkpoints. */
+    ArchivedHistory(Path directory, long seed, int batchCount, int releaseRulesVersion) throws IOException {
         var recorder = (BatchExecutor) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {BatchExecutor.class},
@@ -72,7 +85,10 @@ final class ArchivedHistory implements AutoCloseable {
         new RandomHistory(seed, recorder, new HashSet<>()).runBatches(batchCount);
         log = new ArchivedLog(Files.createDirectories(directory.resolve("log-" + seed)));
         writer = new LogWriter(log, 20_000, Runnable::run);
-        store = new IndexStore(directory.resolve("index"), 0);
+        store = new IndexStore(
+                directory.resolve("index"),
+                new IndexCheckpoints(directory.resolve("checkpoints"), releaseRulesVersion),
+                0);
         indexer = createIndexer();
     }
 
@@ -86,11 +102,23 @@ final class ArchivedHistory implements AutoCloseable {
         entries.add(new LogEntry().wrap(buffer, 0, buffer.capacity()));
         var outputs = new UnsafeBuffer(reference.executeBatch(position, logTimeMs, inputs));
         for (int offset = 0; offset < outputs.capacity(); offset += OutputRecord.getRecordLength(outputs, offset)) {
+            if (OutputRecord.getTemplateId(outputs, offset) == FillEventDecoder.TEMPLATE_ID) {
+                int messageOffset = offset + OutputRecord.HEADER_BYTES;
+                fillsByPosition
+                        .computeIfAbsent(position, _ -> new ArrayList<>())
+                        .add(Arrays.copyOfRange(
+                                outputs.byteArray(),
+                                messageOffset,
+                                messageOffset + OutputRecord.getMessageLength(outputs, offset)));
+            }
             if (OutputRecord.getRoute(outputs, offset) == OutputRecord.ROUTE_ACCOUNT) {
                 getEvents(OutputRecord.getKey(outputs, offset))
                         .add(AccountEvent.decodeEvent(outputs, offset + OutputRecord.HEADER_BYTES));
             }
         }
+        openOrderCounts.add(eventsByAccount.keySet().stream()
+                .collect(Collectors.toMap(accountId -> accountId, accountId ->
+                        (long) readAccount(accountId).openOrderCount())));
         return outputs.byteArray();
     }
 
@@ -99,7 +127,11 @@ final class ArchivedHistory implements AutoCloseable {
     }
 
     long getTimeMs(int position) {
-        return entries.get(position - 1).getTimeMs();
+        return getEntry(position).getTimeMs();
+    }
+
+    LogEntry getEntry(int position) {
+        return entries.get(position - 1);
     }
 
     /** Returns the accounts with events, and the two system accounts. */
@@ -115,15 +147,26 @@ final class ArchivedHistory implements AutoCloseable {
     }
 
     long getCash(int accountId) {
-        return reference
-                .answerQuery(accountId, Queries.ACCOUNT)
-                .decodeAs(AccountReplyDecoder.class)
-                .cash();
+        return readAccount(accountId).cash();
+    }
+
+    /** Returns the reference engine's counts after the entry at {@code position}, by account. */
+    Map<Integer, Long> getOpenOrderCounts(int position) {
+        return openOrderCounts.get(position - 1);
+    }
+
+    private AccountReplyDecoder readAccount(int accountId) {
+        return reference.answerQuery(accountId, Queries.ACCOUNT).decodeAs(AccountReplyDecoder.class);
     }
 
     /** Adds a state at {@code afterPosition} and the entries up to {@code lastPosition}, and indexes them. */
     void archiveEntries(int afterPosition, int lastPosition) throws IOException {
         statePositions.add((long) afterPosition);
+        appendEntries(afterPosition, lastPosition);
+    }
+
+    /** Like {@link #archiveEntries}, without a state. */
+    void appendEntries(int afterPosition, int lastPosition) throws IOException {
         for (LogEntry entry : entries.subList(afterPosition, lastPosition)) {
             writer.appendEntry(entry);
             timeNs += 20_000_000;
@@ -141,7 +184,7 @@ final class ArchivedHistory implements AutoCloseable {
     private void waitUntilIndexed() {
         indexer.requestPosition(log.getLastPosition());
         for (int cycleCount = 0; indexer.getIndexedState().position() < log.getLastPosition(); cycleCount++) {
-            assertThat(indexer.findAlarm()).isEmpty();
+            assertThat(indexer.findAlarm().filter(_ -> !isAlarmExpected)).isEmpty();
             assertThat(cycleCount).isLessThan(100);
             indexer.doWork();
         }

@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.lucerna.exchange.archive.history.IndexSaver;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.history.AccountEvent;
 import com.lucerna.exchange.client.history.AuditedTrade;
@@ -13,9 +14,13 @@ import com.lucerna.exchange.client.history.PublicTrade;
 import com.lucerna.exchange.protocol.Candle;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,10 +30,12 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares an archive's history with the reference engine's events and balances, on seeded random histories. */
 final class HistoryIndexTest {
@@ -49,7 +56,7 @@ final class HistoryIndexTest {
             history.restartIndexer();
             history.archiveEntries(150, history.getEntryCount());
             checkWholeHistory(history);
-            history.store.deleteAllRows();
+            history.store.resetRows();
             history.restartIndexer();
             checkWholeHistory(history);
         }
@@ -92,6 +99,123 @@ final class HistoryIndexTest {
                                 .gaps())
                         .isEmpty();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 5})
+    void answersForEachOrderExactlyOrReportsAGap(long seed) throws IOException {
+        try (var whole = new ArchivedHistory(directory.resolve("whole"), seed, BATCH_COUNT);
+                var partial = new ArchivedHistory(directory.resolve("partial"), seed, BATCH_COUNT)) {
+            whole.archiveEntries(0, whole.getEntryCount());
+            for (int position = 60; position < 300; position += 30) {
+                partial.archiveEntries(position, position + 15);
+            }
+            partial.archiveEntries(300, partial.getEntryCount());
+            for (int accountId : whole.listAccountIds()) {
+                for (OrderState expected : whole.readRows(accountId, HistoryQuery.ORDERS)) {
+                    for (HistoryQuery<?> kind : List.of(HistoryQuery.ORDERS, HistoryQuery.FILLS)) {
+                        HistoryQuery<?> query = kind.withOrderId(expected.orderId());
+                        if (partial.readPage(accountId, query).gaps().isEmpty()) {
+                            assertThat(partial.readRows(accountId, query)).isEqualTo(whole.readRows(accountId, query));
+                        }
+                    }
+                    for (OrderState order :
+                            partial.readRows(accountId, HistoryQuery.ORDERS.withOrderId(expected.orderId()))) {
+                        assertThat(order.createTimeMs()).isIn(0L, expected.createTimeMs());
+                        assertThat(partial.readRows(
+                                        accountId,
+                                        HistoryQuery.ORDERS
+                                                .withClientOrderId(order.clientOrderId())
+                                                .withOrderId(order.orderId())))
+                                .containsExactly(order);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void rebuildsTheHistoryUnderRulesThatTheReleaseNoLongerRuns() throws IOException {
+        // Each release starts its rules 100 entries later, and cannot load a state from before the previous rules.
+        for (int release = 0; release < 4; release++) {
+            IoUtil.delete(directory.resolve("index").toFile(), false);
+            try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT, release)) {
+                int firstPosition = 100 * release;
+                history.statePositions.add(Math.max(0L, firstPosition - 90));
+                history.appendEntries(firstPosition, firstPosition + 20);
+                var snapshot =
+                        new IndexSaver.SnapshotPoint(firstPosition + 10, history.getTimeMs(firstPosition + 10), true);
+                new IndexSaver(history.store, () -> List.of(snapshot), () -> 0).saveIfDue();
+                history.appendEntries(firstPosition + 20, release < 3 ? firstPosition + 100 : history.getEntryCount());
+                history.writer.startSync();
+                assertThat(directory.resolve("checkpoints").toFile().list()).hasSize(Math.min(2, release + 1));
+                if (release == 3) {
+                    checkWholeHistory(history);
+                    history.store.resetRows();
+                    history.restartIndexer();
+                    checkWholeHistory(history);
+                    new IndexSaver(history.store, () -> List.of(snapshot), () -> snapshot.timeMs() + 1).saveIfDue();
+                    assertThat(directory.resolve("checkpoints")).isEmptyDirectory();
+                }
+            }
+        }
+    }
+
+    @Test
+    void showsNoOrderAsOpenThatAMassCancelHasVoided() throws IOException {
+        int delayedCount = 0;
+        for (long seed = 1; seed <= 3; seed++) {
+            try (var history = new ArchivedHistory(directory.resolve("seed-" + seed), seed, BATCH_COUNT)) {
+                history.statePositions.add(0L);
+                for (int position = 1; position <= history.getEntryCount(); position++) {
+                    history.appendEntries(position - 1, position);
+                    for (Map.Entry<Integer, Long> expected :
+                            history.getOpenOrderCounts(position).entrySet()) {
+                        long openCount =
+                                history
+                                        .readPage(expected.getKey(), HistoryQuery.ORDERS.withPageSize(1000))
+                                        .rows()
+                                        .stream()
+                                        .filter(order -> order.status() != OrderStatus.FILLED
+                                                && order.status() != OrderStatus.CANCELLED)
+                                        .count();
+                        assertThat(history.indexer.getIndexedState().isCurrent(HistoryKind.ORDERS, expected.getKey()))
+                                .isEqualTo(openCount == expected.getValue());
+                        delayedCount += openCount == expected.getValue() ? 0 : 1;
+                    }
+                }
+            }
+        }
+        assertThat(delayedCount).isPositive();
+    }
+
+    @Test
+    void reportsADamagedSegmentAsAGapAndContinuesAtTheNextSnapshot() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(0, 100);
+            history.writer.startSync();
+            Files.write(directory.resolve("log-3/open.log"), new byte[8], StandardOpenOption.WRITE);
+            history.archiveEntries(150, history.getEntryCount());
+            history.isAlarmExpected = true;
+            history.store.resetRows();
+            history.restartIndexer();
+            assertThat(history.indexer.findAlarm().orElseThrow()).contains("is damaged");
+            assertThat(history.readPage(0, HistoryQuery.TRADES).gaps())
+                    .containsExactly(new HistoryPage.Gap(0, history.getTimeMs(150)));
+            history.listAccountIds().forEach(accountId -> checkLedger(history, accountId));
+        }
+    }
+
+    @Test
+    void closesAHoleThatATruncationOfTheLogRemoves() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(0, 100);
+            history.writer.appendEntry(history.getEntry(200));
+            history.indexer.doWork();
+            history.writer.truncateLog(90);
+            history.appendEntries(89, history.getEntryCount());
+            checkWholeHistory(history);
         }
     }
 

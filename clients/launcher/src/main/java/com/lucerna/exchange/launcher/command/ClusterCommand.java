@@ -116,8 +116,8 @@ public final class ClusterCommand implements Subcommand {
             Deployment deployment = deploymentOption.loadDeployment();
             int archiveId = DeploymentBuilder.addArchive(deployment, host, publicKeys.createProvisioner());
             publicKeys.publishBundles(deployment);
-            System.out.println("Created " + deployment.getArchiveFile(archiveId)
-                    + ". Operators and gateways read it when they start.");
+            System.out.println(
+                    "Created " + deployment.getArchiveFile(archiveId) + ". Gateways read it when they start.");
         }
     }
 

@@ -107,10 +107,13 @@ public final class Upgrade {
         if (candidate.sourceGeneration() == 0) {
             throw new UserInputException("generation=" + generation + " is the first cluster, not an upgrade");
         }
-        return UpgradeStatus.fromReports(
+        UpgradeStatus status = UpgradeStatus.fromReports(
                 candidate,
                 readReports(Node.listOperators(deployment, candidate.sourceGeneration()), StatusClient.POLL_TIMEOUT),
                 readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT));
+        return status.isReadyForAnnouncement() && FirstArchive.isAwaited(cluster, candidate.sourceGeneration())
+                ? status.withStage(UpgradeStatus.Stage.AWAITING_ARCHIVE)
+                : status;
     }
 
     /**
@@ -274,14 +277,7 @@ public final class Upgrade {
     /** Restarts the archives and gateways on this machine under another build, one at a time. */
     public void restartGateways(JavaLauncher launcher) {
         Node.listArchives(deployment).forEach(archive -> restartNode(archive, launcher));
-        // A gateway of 0.1.0 holds the only record of fills until an archive's history has begun.
-        var _ = Waits.pollUntil(Duration.ofSeconds(30), this::areArchivesIndexing);
         Node.listGateways(deployment).forEach(gateway -> restartNode(gateway, launcher));
-    }
-
-    private boolean areArchivesIndexing() {
-        return cluster.getStatusClient().readStatuses(Node.listArchives(deployment)).values().stream()
-                .allMatch(status -> status.path("indexedPosition").asLong(0) > 0);
     }
 
     /** Restarts one server on this machine under another build. */

@@ -43,6 +43,8 @@ public record UpgradeStatus(
         DIVERGED,
         /** It reaches fewer gateways than the old cluster does, so it could not serve their clients. */
         AWAITING_GATEWAYS,
+        /** No archive indexes the log yet, which an upgrade from release 0.1.0 needs. */
+        AWAITING_ARCHIVE,
         READY,
         ANNOUNCED,
         /** The last announcement was aborted. The new cluster is ready for another. */
@@ -160,6 +162,21 @@ public record UpgradeStatus(
                 : Math.ceilDiv(lagMs * liveRate, (replayRate - liveRate) * 1000);
     }
 
+    UpgradeStatus withStage(Stage newStage) {
+        return new UpgradeStatus(
+                oldGeneration,
+                newGeneration,
+                newStage,
+                epoch,
+                epochRemainingMs,
+                handoffEpoch,
+                lagMs,
+                replayedPerSecond,
+                livePerSecond,
+                catchUpEstimateS,
+                detail);
+    }
+
     public boolean isReadyForAnnouncement() {
         return stage == Stage.READY || stage == Stage.ABORTED;
     }
@@ -180,6 +197,8 @@ public record UpgradeStatus(
                                 catchUpEstimateS < 0 ? "unknown" : catchUpEstimateS);
             case AWAITING_DIGEST -> " (ready soon after the present epoch ends)";
             case AWAITING_GATEWAYS -> " (gateways cannot reach the order ports of the new cluster)";
+            case AWAITING_ARCHIVE ->
+                " (no archive indexes the log yet; add one if there is none, or fills would be lost)";
             case ANNOUNCED, HANDED_OFF, COMPLETE -> handoffEpoch == 0 ? "" : " handoffEpoch=" + handoffEpoch;
             case LOADING, DIVERGED, READY, ABORTED -> "";
         };

@@ -113,6 +113,16 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public long getLastOrderId() {
+        return GlobalRecord.LAST_ORDER_ID.get(state.global);
+    }
+
+    @Override
+    public int findAccountWithVoidedOrders(int minAccountId) {
+        return state.openOrders.findAccountWithVoidedOrders(minAccountId);
+    }
+
+    @Override
     public FrozenState freeze() {
         checkOpen();
         return new StateEncoder(state);

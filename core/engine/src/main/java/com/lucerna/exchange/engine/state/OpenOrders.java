@@ -122,6 +122,12 @@ public final class OpenOrders {
         return sideCount;
     }
 
+    /** Returns the first such account from {@code minAccountId} on, or -1. */
+    public int findAccountWithVoidedOrders(int minAccountId) {
+        int positionIndex = voidedSides.findHigherValue(minAccountId, -1);
+        return positionIndex == 0 ? -1 : PositionRecord.ACCOUNT_ID.get(accounts.getPositionAt(positionIndex));
+    }
+
     /** Opens a writable order that has the highest id of its position. Its condition, if any, must be set. */
     public void openOrder(long order, Market market, int status) {
         OrderRecord.setStatus(order, status);

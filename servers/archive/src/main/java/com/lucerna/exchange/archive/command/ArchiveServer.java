@@ -5,6 +5,8 @@ import com.lucerna.exchange.archive.ArchiveSettings;
 import com.lucerna.exchange.archive.history.GatewayFillImport;
 import com.lucerna.exchange.archive.history.HistoryIndexer;
 import com.lucerna.exchange.archive.history.HistoryServer;
+import com.lucerna.exchange.archive.history.IndexSaver;
+import com.lucerna.exchange.archive.index.IndexCheckpoints;
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogRange;
@@ -16,6 +18,7 @@ import com.lucerna.exchange.archive.source.ClusterFinder;
 import com.lucerna.exchange.archive.source.LogCopier;
 import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -27,12 +30,15 @@ import com.lucerna.exchange.transport.certificate.CertificateCheck;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 
@@ -54,7 +60,7 @@ final class ArchiveServer {
     private final AgentLoop indexLoop = new AgentLoop("history-indexer").setMaxBlockNs(LOOP_BLOCK_NS);
     private final AgentLoop serverLoop = new AgentLoop("history-server").setMaxBlockNs(LOOP_BLOCK_NS);
     private final HistoryIndexer indexer;
-    private final GatewayFillImport fillImport;
+    private final List<PeriodicTask> tasks;
     private final HistoryServer historyServer;
     private final LogCopier logCopier;
     private final SnapshotCopier snapshotCopier;
@@ -81,7 +87,10 @@ final class ArchiveServer {
                 log, writer, clusters, logLoop.createNetwork(credentials), clock, settings, indexLoop::wake);
         snapshotCopier =
                 new SnapshotCopier(catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings);
-        var store = new IndexStore(directory.getIndexDirectory(), settings.retentionDays());
+        var store = new IndexStore(
+                directory.getIndexDirectory(),
+                new IndexCheckpoints(directory.getIndexCheckpointDirectory(), RulesVersion.CURRENT),
+                settings.retentionDays());
         LongSupplier expiryTimeSupplier = () -> settings.computeExpiryTimeMs(System.currentTimeMillis());
         indexer = new HistoryIndexer(
                 log,
@@ -103,10 +112,27 @@ final class ArchiveServer {
                     serverLoop.wake();
                 });
         historyServer.startListening(config.resolveAddress());
-        fillImport = new GatewayFillImport(directory.root().resolve("fill-history"), store);
+        List<Path> gatewayDirectories = IntStream.range(
+                        0, deployment.exchange().gateways().size())
+                .mapToObj(index -> deployment.getDataDirectory(Deployment.getGatewayName(index)))
+                .toList();
+        var fillImport = new GatewayFillImport(directory.root(), gatewayDirectories, store);
+        var saver = new IndexSaver(store, this::listSnapshotPoints, expiryTimeSupplier);
+        tasks = List.of(
+                new PeriodicTask("A gateway's fills cannot be imported: ", fillImport::importFiles),
+                new PeriodicTask("The index cannot be saved: ", saver::saveIfDue));
     }
 
-    private static java.util.concurrent.ScheduledExecutorService createExecutor(String threadName, int threadCount) {
+    private List<IndexSaver.SnapshotPoint> listSnapshotPoints() {
+        return catalog.listSnapshots().stream()
+                .map(snapshot -> new IndexSaver.SnapshotPoint(
+                        snapshot.getPosition(),
+                        snapshot.timeMs(),
+                        snapshot.getCheckpoint().rulesVersion() == RulesVersion.CURRENT))
+                .toList();
+    }
+
+    private static ScheduledExecutorService createExecutor(String threadName, int threadCount) {
         return Executors.newScheduledThreadPool(
                 threadCount, Thread.ofPlatform().name(threadName).daemon().factory());
     }
@@ -120,8 +146,10 @@ final class ArchiveServer {
                 () -> RegistryJson.MAPPER.writeValueAsString(getStatus()));
         var _ = createExecutor("registry", 1)
                 .scheduleWithFixedDelay(clusters::refreshClusters, 0, REGISTRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        var _ = createExecutor("fill-import", 1)
-                .scheduleWithFixedDelay(fillImport::importIfDue, 0, 1, TimeUnit.SECONDS);
+        ScheduledExecutorService taskExecutor = createExecutor("index-tasks", 1);
+        for (PeriodicTask task : tasks) {
+            var _ = taskExecutor.scheduleWithFixedDelay(task, 0, 1, TimeUnit.SECONDS);
+        }
         logLoop.start(logCopier);
         snapshotLoop.start(snapshotCopier);
         indexLoop.start(indexer);
@@ -177,7 +205,7 @@ final class ArchiveServer {
         List<String> alarms = new ArrayList<>(catalog.listDefects());
         snapshotCopier.findAlarm().ifPresent(alarms::add);
         indexer.findAlarm().ifPresent(alarms::add);
-        fillImport.findAlarm().ifPresent(alarms::add);
+        tasks.forEach(task -> task.findAlarm().ifPresent(alarms::add));
         if (getIndexLagMs() >= MAX_LAG_MS) {
             alarms.add("History reads are refused until the index reaches position=" + log.getLastPosition());
         }

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +60,18 @@ final class AccountReader {
             }
         }
         return units;
+    }
+
+    BitSet listAccountsWithVoidedOrders() {
+        var accountIds = new BitSet();
+        for (int accountId; (accountId = engine.findAccountWithVoidedOrders(accountIds.length())) >= 0; ) {
+            accountIds.set(accountId);
+        }
+        return accountIds;
+    }
+
+    long getLastOrderId() {
+        return engine.getLastOrderId();
     }
 
     int getMaxAccountId() {

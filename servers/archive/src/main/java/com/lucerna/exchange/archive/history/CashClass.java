@@ -14,7 +14,7 @@ enum CashClass {
     FILL,
     LIQUIDATION_FILL,
     DELEVERAGE_FILL,
-    /** From before the archive's start, so not part of the ledger. See {@link GatewayFillImport}. */
+    /** From a gap, so not part of the ledger. See {@link GatewayFillImport}. */
     IMPORTED_FILL,
     FUNDING,
     COLLECTED,

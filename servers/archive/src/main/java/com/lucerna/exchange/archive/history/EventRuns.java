@@ -3,6 +3,7 @@ package com.lucerna.exchange.archive.history;
 import com.lucerna.exchange.archive.index.Row;
 import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.index.Table;
+import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -23,6 +24,12 @@ final class EventRuns {
 
     EventRuns(List<Row> rows) {
         this.rows = rows;
+    }
+
+    static long getFirstSequence(Row run) {
+        return run.key().major()
+                + 1
+                - MessageList.countMessages(run.bytes(), 0, run.bytes().capacity());
     }
 
     void addEvent(int accountId, long sequence, DirectBuffer message) {

@@ -10,6 +10,8 @@ import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.HistoryKind;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +41,18 @@ public final class HistoryIndexer implements Agent {
     private static final long RETRY_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** The index holds the outputs of every entry up to this one. */
-    public record IndexedState(long position, long timeMs) {
-        static final IndexedState NONE = new IndexedState(0, 0);
+    public record IndexedState(long position, long timeMs, BitSet accountsWithVoidedOrders) {
+        static final IndexedState NONE = new IndexedState(0, 0, new BitSet());
+
+        /** After a restore the cluster reuses positions, but at later times. */
+        boolean hasReached(long minPosition, long minTimeMs) {
+            return position >= minPosition && timeMs >= minTimeMs;
+        }
+
+        /** A mass cancel is acknowledged before its orders' last events, and the index shows them as open until then. */
+        public boolean isCurrent(HistoryKind kind, int accountId) {
+            return kind != HistoryKind.ORDERS || accountId < 0 || !accountsWithVoidedOrders.get(accountId);
+        }
     }
 
     private final ArchivedLog log;
@@ -52,7 +64,7 @@ public final class HistoryIndexer implements Agent {
     private final NanoClock clock;
     private final AtomicLong awaitedPosition = new AtomicLong();
     private Runnable progressListener = () -> {};
-    private OutputBatch batch = new OutputBatch();
+    private OutputBatch batch = new OutputBatch(0);
     private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(0);
     private CompletableFuture<?> write = CompletableFuture.completedFuture(0);
     private @Nullable Run run;
@@ -60,6 +72,7 @@ public final class HistoryIndexer implements Agent {
     /** A start before this position would lead into a hole. */
     private long minStartPosition;
 
+    private int truncationCount;
     private long submittedPosition;
     private long lastSubmitNs;
     private long retryTimeNs;
@@ -71,16 +84,15 @@ public final class HistoryIndexer implements Agent {
         final ArchiveReplay replay;
         final AccountReader accounts;
         final IndexProgress progress;
-        final int truncationCount;
 
         /** Null until the replay has reached {@link #progress}. */
         @Nullable
         HistoryWriter writer;
 
-        Run(ArchiveReplay replay, IndexProgress progress, int truncationCount) {
+        Run(ArchiveReplay replay, IndexProgress progress) {
             this.replay = replay;
             this.progress = progress;
-            this.truncationCount = truncationCount;
+
             accounts = new AccountReader(replay.getEngine());
         }
     }
@@ -127,7 +139,10 @@ public final class HistoryIndexer implements Agent {
     @Override
     public int doWork() {
         try {
-            if (run != null && run.truncationCount != log.getTruncationCount()) {
+            if (truncationCount != log.getTruncationCount()) {
+                truncationCount = log.getTruncationCount();
+                minStartPosition = 0;
+                retryTimeNs = clock.nanoTime();
                 endRun();
             }
             if (run == null && clock.nanoTime() - retryTimeNs >= 0) {
@@ -148,13 +163,14 @@ public final class HistoryIndexer implements Agent {
     }
 
     private void startRun() {
-        int truncationCount = log.getTruncationCount();
-        IndexProgress progress;
+        IndexProgress progress = readProgress();
+        loadStartState(progress.position()).ifPresent(start -> run = new Run(new ArchiveReplay(log, start), progress));
+    }
+
+    private IndexProgress readProgress() {
         try (IndexView view = store.openView()) {
-            progress = IndexProgress.readProgress(view);
+            return IndexProgress.readProgress(view);
         }
-        loadStartState(progress.position())
-                .ifPresent(start -> run = new Run(new ArchiveReplay(log, start), progress, truncationCount));
     }
 
     /** Prefers the last state at or before {@code position}, and otherwise takes the first after it. */
@@ -184,9 +200,7 @@ public final class HistoryIndexer implements Agent {
             LogEntry entry = current.replay.executeNextEntry(batch.outputs);
             if (entry == null) {
                 submitBatch(current);
-                minStartPosition = current.truncationCount == log.getTruncationCount()
-                        ? state.getPosition() + 1
-                        : minStartPosition;
+                minStartPosition = state.getPosition() + 1;
                 endRun();
                 return 1;
             }
@@ -220,7 +234,11 @@ public final class HistoryIndexer implements Agent {
         if (state.getPosition() <= progress.position() && hashPrefix != progress.hashPrefix()) {
             LOGGER.warn("the index holds replaced entries up to position={}; rebuilding it", progress.position());
             endRun();
-            store.deleteAllRows();
+            store.resetRows();
+            if (readProgress().equals(progress)) {
+                throw new IllegalStateException("the index checkpoint at position=" + progress.position()
+                        + " belongs to another history than the log");
+            }
             minStartPosition = 0;
             return false;
         }
@@ -251,11 +269,12 @@ public final class HistoryIndexer implements Agent {
         }
         previousWrite.join();
         OutputBatch full = batch;
-        batch = new OutputBatch();
+        batch = new OutputBatch(full.outputs.getLength());
         full.marketUnits = current.accounts.readMarketUnits();
         var state = new IndexedState(
                 current.replay.getState().getPosition(),
-                current.replay.getState().getTimeMs());
+                current.replay.getState().getTimeMs(),
+                current.accounts.listAccountsWithVoidedOrders());
         submittedPosition = state.position();
         lastSubmitNs = clock.nanoTime();
         previousWrite = write;

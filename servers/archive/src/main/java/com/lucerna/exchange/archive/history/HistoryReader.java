@@ -94,7 +94,7 @@ public final class HistoryReader {
         view.scanRows(
                 new RowKey(Table.GAPS, owner, 0, Math.max(fromTimeMs, expiryTimeMs), 0), List.of(0), false, stored -> {
                     Row gap = filter.kind() == HistoryKind.FILLS ? GatewayFillImport.narrowGap(view, stored) : stored;
-                    if (gap.number() <= toTimeMs && gap.key().major() >= fromTimeMs) {
+                    if (gap.number() <= toTimeMs && gap.key().major() >= Math.max(fromTimeMs, gap.number())) {
                         gaps.add(
                                 gaps.size() < MAX_GAP_COUNT
                                         ? gap
@@ -190,7 +190,7 @@ public final class HistoryReader {
 
     private void addEvents(Row row) {
         DirectBuffer events = row.bytes();
-        long sequence = row.key().major() - MessageList.countMessages(events, 0, events.capacity());
+        long sequence = EventRuns.getFirstSequence(row) - 1;
         for (int offset = 0; offset < events.capacity(); offset = MessageList.getNextItemOffset(events, offset)) {
             if (++sequence >= filter.fromId()) {
                 page.addMessage(

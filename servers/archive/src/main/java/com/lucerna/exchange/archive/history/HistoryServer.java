@@ -85,18 +85,21 @@ public final class HistoryServer extends FrameListener implements Agent {
     public int doWork() {
         int workCount = network.poll();
         HistoryIndexer.IndexedState indexed = indexer.getIndexedState();
-        for (Read read; (read = waitingReads.peek()) != null; waitingReads.remove()) {
-            // After a restore the cluster reuses positions, but at later times.
-            if (indexed.position() >= read.minPosition() && indexed.timeMs() >= read.minTimeMs()) {
+        long awaitedPosition = Long.MAX_VALUE;
+        for (int count = waitingReads.size(); count > 0; count--) {
+            Read read = waitingReads.remove();
+            if (indexed.hasReached(read.minPosition(), read.minTimeMs())
+                    && indexed.isCurrent(read.query().kind(), read.accountId())) {
                 startRead(read, indexed.position());
             } else if (clock.nanoTime() - read.receiveTimeNs() > WAIT_TIMEOUT_NS) {
                 declineRead(read);
             } else {
-                if (indexer.requestPosition(read.minPosition())) {
-                    wakeAgents.run();
-                }
-                break;
+                waitingReads.add(read);
+                awaitedPosition = Math.min(awaitedPosition, Math.max(read.minPosition(), indexed.position() + 1));
             }
+        }
+        if (!waitingReads.isEmpty() && indexer.requestPosition(awaitedPosition)) {
+            wakeAgents.run();
         }
         for (Answer answer; (answer = answers.poll()) != null; workCount++) {
             sendAnswer(answer);

@@ -87,6 +87,8 @@ final class HistoryWriter {
         advanceTo(state.getPosition(), state.getTimeMs(), stateHashPrefix);
         rows.add(new Row(new RowKey(Table.GAPS, RowKey.PUBLIC, 0, timeMs, position), startTimeMs));
         rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, lastOrderId + 1, 0), 0));
+        lastOrderId = accounts.getLastOrderId();
+        nextOrdinal += GatewayFillImport.ORDINAL_LIMIT;
         try (IndexView view = store.openView()) {
             for (int accountId = accounts.getMaxAccountId(); accountId >= 0; accountId--) {
                 AccountReplyDecoder account = accounts.findAccount(accountId);

@@ -4,14 +4,22 @@ import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.agrona.CloseHelper;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TtlDB;
@@ -28,22 +36,48 @@ public final class IndexStore implements AutoCloseable {
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int BACKGROUND_JOB_COUNT = 4;
     private static final int MEMTABLE_COUNT = 4;
+    private static final long MEMTABLE_BYTES = 256 << 20;
 
     /** Spreads the writeback of new files, which would otherwise delay other users of the disk. */
-    private static final int BYTES_PER_SYNC = 256 << 10;
+    private static final int BYTES_PER_SYNC = 64 << 10;
+
+    /** RocksDB tunes the rate between a twentieth of this and all of it, by demand. */
+    private static final long MAX_WRITE_BYTES_PER_SECOND = 400 << 20;
+
+    private static final long REFILL_PERIOD_US = 3000;
 
     private final LRUCache cache;
     private final Options options;
     private final WriteOptions writeOptions;
-    private final TtlDB database;
+    private final RateLimiter rateLimiter;
+    private final Path databaseDirectory;
+    private final IndexCheckpoints checkpoints;
+    private final int retentionSeconds;
+
+    /** Every use of {@link #database} holds the read lock, and its replacement the write lock. */
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    private TtlDB database;
+
+    private interface DatabaseAction {
+        void runAction() throws IOException, RocksDBException;
+    }
 
     /** Opens or creates the store. Compactions delete the rows written over {@code retentionDays} ago, unless it is 0. */
-    public IndexStore(Path directory, int retentionDays) throws IOException {
+    public IndexStore(Path directory, IndexCheckpoints checkpoints, int retentionDays) throws IOException {
         // By default each start leaves a copy of the library in the temporary directory if the process is killed.
         NativeLibraryLoader.getInstance()
                 .loadLibrary(Files.createDirectories(directory).toString());
         RocksDB.loadLibrary();
-        int retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
+        this.checkpoints = checkpoints;
+        databaseDirectory = directory.resolve("rows");
+        rateLimiter = new RateLimiter(
+                MAX_WRITE_BYTES_PER_SECOND,
+                REFILL_PERIOD_US,
+                RateLimiter.DEFAULT_FAIRNESS,
+                RateLimiterMode.WRITES_ONLY,
+                /* autoTune= */ true);
+        retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
         cache = new LRUCache(CACHE_BYTES);
         writeOptions = new WriteOptions().setDisableWAL(true);
         options = new Options()
@@ -57,50 +91,120 @@ public final class IndexStore implements AutoCloseable {
                 .setMaxOpenFiles(4096)
                 .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setRateLimiter(rateLimiter)
+                .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
                 .setBytesPerSync(BYTES_PER_SYNC)
                 .setPeriodicCompactionSeconds(retentionSeconds / 4)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
         try {
-            database = TtlDB.open(options, directory.toString(), retentionSeconds, false);
+            database = openDatabase();
         } catch (RocksDBException e) {
             throw new UserInputException(
                     "cannot open the index; delete directory=" + directory + " to rebuild it: " + e.getMessage(), e);
         }
     }
 
-    /** Writes the batches atomically. */
-    public void writeRows(RowBatch... batches) {
-        try (var target = new WriteBatch()) {
-            for (RowBatch batch : batches) {
-                batch.copyTo(target);
+    private TtlDB openDatabase() throws IOException, RocksDBException {
+        Optional<Path> base = checkpoints.findBase();
+        if (base.isPresent() && !Files.exists(databaseDirectory)) {
+            try (RocksDB source = RocksDB.openReadOnly(options, base.get().toString())) {
+                copyDatabase(source, databaseDirectory);
+            } catch (RocksDBException e) {
+                throw new UserInputException(
+                        "cannot copy directory=" + base.get()
+                                + "; if it is damaged, replace it with another archive's: " + e.getMessage(),
+                        e);
             }
-            database.write(writeOptions, target);
-        } catch (RocksDBException e) {
-            throw createFailure(e);
+        }
+        return TtlDB.open(options, databaseDirectory.toString(), retentionSeconds, false);
+    }
+
+    private static void copyDatabase(RocksDB source, Path target) throws RocksDBException {
+        try (Checkpoint checkpoint = Checkpoint.create(source)) {
+            checkpoint.createCheckpoint(target.toAbsolutePath().toString());
         }
     }
 
-    public void deleteAllRows() {
-        try (var batch = new WriteBatch()) {
-            batch.deleteRange(new byte[] {0}, new byte[] {-1});
-            database.write(writeOptions, batch);
-        } catch (RocksDBException e) {
-            throw createFailure(e);
-        }
+    /** Writes the batches atomically. */
+    public void writeRows(RowBatch... batches) {
+        runLocked(lock.readLock(), () -> {
+            try (var target = new WriteBatch()) {
+                for (RowBatch batch : batches) {
+                    batch.copyTo(target);
+                }
+                database.write(writeOptions, target);
+            }
+        });
+    }
+
+    /** Makes all rows durable. */
+    public void flushRows() {
+        runLocked(lock.readLock(), () -> {
+            try (var flushOptions = new FlushOptions()) {
+                database.flush(flushOptions);
+            }
+        });
+    }
+
+    /** Copies the index, unless this release has a checkpoint for the snapshot at {@code timeMs}. */
+    public void saveCheckpoint(long timeMs) {
+        runLocked(lock.readLock(), () -> {
+            if (!Files.exists(checkpoints.getPath(timeMs))) {
+                copyDatabase(database, checkpoints.getPath(timeMs));
+            }
+            checkpoints.deleteSuperseded(timeMs);
+        });
+    }
+
+    public void deleteExpiredCheckpoints(long expiryTimeMs) {
+        runLocked(lock.readLock(), () -> checkpoints.deleteExpired(expiryTimeMs));
+    }
+
+    /** Deletes the rows that this release can derive again. It waits until every view is closed. */
+    public void resetRows() {
+        runLocked(lock.writeLock(), () -> {
+            checkpoints.deleteOwnCheckpoints();
+            database.close();
+            IndexCheckpoints.deleteDatabase(databaseDirectory);
+            database = openDatabase();
+        });
     }
 
     /** Returns the rows as of now. */
     public IndexView openView() {
-        return new IndexView(database);
+        acquireLock(lock.readLock());
+        return new IndexView(database, lock.readLock());
     }
 
-    static IllegalStateException createFailure(RocksDBException cause) {
+    private void runLocked(Lock heldLock, DatabaseAction action) {
+        acquireLock(heldLock);
+        try {
+            action.runAction();
+        } catch (IOException | RocksDBException e) {
+            throw createFailure(e);
+        } finally {
+            heldLock.unlock();
+        }
+    }
+
+    @SuppressWarnings("LockNotBeforeTry") // The caller unlocks it.
+    private void acquireLock(Lock acquired) {
+        acquired.lock();
+        if (!database.isOwningHandle()) {
+            acquired.unlock();
+            throw new IllegalStateException(
+                    "the index in directory=" + databaseDirectory + " is closed; restart the archive");
+        }
+    }
+
+    static IllegalStateException createFailure(Exception cause) {
         return new IllegalStateException("the history index failed: " + cause.getMessage(), cause);
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(database, options, writeOptions, cache);
+        CloseHelper.closeAll(database, options, writeOptions, cache, rateLimiter);
     }
 }

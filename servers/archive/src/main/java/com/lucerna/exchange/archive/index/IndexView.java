@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.CloseHelper;
@@ -19,8 +20,11 @@ import org.rocksdb.Slice;
 public final class IndexView implements AutoCloseable {
     private final RocksDB database;
     private final org.rocksdb.Snapshot snapshot;
+    private final Lock heldLock;
 
-    IndexView(RocksDB database) {
+    /** {@link #close} releases {@code heldLock}. */
+    IndexView(RocksDB database, Lock heldLock) {
+        this.heldLock = heldLock;
         this.database = database;
         snapshot = database.getSnapshot();
     }
@@ -76,6 +80,7 @@ public final class IndexView implements AutoCloseable {
     @Override
     public void close() {
         database.releaseSnapshot(snapshot);
+        heldLock.unlock();
     }
 
     /** Iterates over the partitions from that of its start key to a last one. */

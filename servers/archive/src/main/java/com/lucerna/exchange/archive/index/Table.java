@@ -31,6 +31,8 @@ public enum Table {
     FIRST_ORDER_IDS,
     /** Public, market, 0, 0: the cash units of one lot at one tick, for order events without a filled notional. */
     MARKET_UNITS,
-    /** 0, 0, 0, 0: the time of the first fill that was imported from a gateway. */
-    FILL_IMPORT
+    /** 0, 0, a gap's end position, 0: the time after which the gateways' files gave every fill of that gap. */
+    FILL_IMPORT,
+    /** 0, 0, a gap's end position, the checksum of a gateway's file that was imported for that gap: no value. */
+    IMPORTED_FILES
 }

@@ -29,7 +29,7 @@ public final class ArchivedLog {
     private final EntryRun unwrittenEntries = new EntryRun();
     private volatile long lastPosition;
     private volatile long lastTimeMs;
-    private volatile int truncationCount;
+    private int truncationCount;
 
     /** Lists the segments of {@code directory}. It changes no file. */
     public ArchivedLog(Path directory) {
@@ -55,7 +55,7 @@ public final class ArchivedLog {
     }
 
     /** Returns a number that changes whenever entries are replaced, which invalidates every {@link LogCursor}. */
-    public int getTruncationCount() {
+    public synchronized int getTruncationCount() {
         return truncationCount;
     }
 

@@ -104,6 +104,13 @@ public final class LogWriter implements AutoCloseable {
 
     /** Removes the entries from {@code position} on. Their segments stay in the subdirectory {@code abandoned}. */
     public void truncateLog(long position) throws IOException {
+        // A reader that saw the removed entries before the new truncation count would take them for a hole.
+        synchronized (log) {
+            removeEntries(position);
+        }
+    }
+
+    private void removeEntries(long position) throws IOException {
         sealSegment();
         var keptEntries = new EntryRun();
         for (Segment segment : log.listSegments().reversed()) {

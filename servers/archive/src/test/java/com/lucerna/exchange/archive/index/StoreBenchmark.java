@@ -34,7 +34,8 @@ final class StoreBenchmark {
     static void main(String[] arguments) throws IOException {
         long fillCount = Long.parseLong(arguments[1]);
 
-        try (var store = new IndexStore(Path.of(arguments[0]), 0)) {
+        try (var store = new IndexStore(
+                Path.of(arguments[0]), new IndexCheckpoints(Path.of(arguments[0], "checkpoints"), 0), 0)) {
             loadFills(fillCount, rows -> store.writeRows(new RowBatch(rows)));
             PageReader reader = (accountId, marketId, fromTimeMs) -> {
                 var writer = new MessageWriter();

@@ -13,6 +13,7 @@ import com.lucerna.exchange.operator.CheckpointResources;
 import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
 import com.lucerna.exchange.operator.ownership.OperatorKeys;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
@@ -121,12 +122,21 @@ final class OperatorServer {
                                         .daemon()
                                         .factory()))),
                 engineDecorator);
-        if (!deployment.listArchiveIds().isEmpty()) {
-            node.expectArchive();
-        }
+        expectArchives(deployment, name);
         preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
         CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
+    }
+
+    private void expectArchives(Deployment deployment, String name) {
+        var expectation = new ArchiveExpectation(
+                node.getArchivePin(),
+                deployment.getDataDirectory(name),
+                () -> !deployment.listArchiveIds().isEmpty());
+        expectation.updatePin();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("archive-expectation").daemon().factory())
+                .scheduleWithFixedDelay(expectation::updatePin, 1, 1, TimeUnit.SECONDS);
     }
 
     private AgentLoop getLoop(AgentRole role) {

@@ -20,12 +20,18 @@ public final class ArchivePin {
     /** The samples at or after the archived position, the oldest first. */
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-    private boolean isEnabled;
+    private volatile boolean isEnabled;
     private long neededEpoch;
     private long archivedPosition;
 
+    /** Any thread may call it. */
     public void enablePin() {
         isEnabled = true;
+    }
+
+    /** Any thread may call it. */
+    boolean isEnabled() {
+        return isEnabled;
     }
 
     /** Notes the last committed position, and the epoch in progress after it. */

@@ -2,7 +2,10 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArchivePinTest {
     private static final long SECOND_NS = 1_000_000_000;
@@ -14,6 +17,26 @@ class ArchivePinTest {
         pin.sampleState(2, 8, 0);
         assertThat(pin.isPinning(1)).isFalse();
         assertThat(pin.findAlarm(100 * SECOND_NS)).isEmpty();
+    }
+
+    @Test
+    void startsToPinWhenAnArchiveIsConfigured(@TempDir Path directory) {
+        var isConfigured = new AtomicBoolean();
+        var expectation = new ArchiveExpectation(pin, directory, isConfigured::get);
+        expectation.updatePin();
+        assertThat(pin.isPinning(1)).isFalse();
+        isConfigured.set(true);
+        expectation.updatePin();
+        assertThat(pin.isPinning(1)).isTrue();
+    }
+
+    @Test
+    void pinsAfterARestartForAnArchiveThatOnlyReported(@TempDir Path directory) {
+        pin.recordArchivedPosition(8);
+        new ArchiveExpectation(pin, directory, () -> false).updatePin();
+        var restartedPin = new ArchivePin();
+        new ArchiveExpectation(restartedPin, directory, () -> false).updatePin();
+        assertThat(restartedPin.isPinning(1)).isTrue();
     }
 
     @Test

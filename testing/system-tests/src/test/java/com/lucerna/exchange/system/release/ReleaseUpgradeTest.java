@@ -19,12 +19,9 @@ import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,10 +96,11 @@ final class ReleaseUpgradeTest {
     void upgradesEveryServerWhileBothSdksTrade() throws Exception {
         release.runCommand(directory, "cluster up");
         Deployment deployment = Deployment.load(directory);
+        long upgradeTimeMs;
         try (var releasedTrader = new TraderProcess(release, deployment, 2, 5);
                 var currentTrader = new TraderProcess(CURRENT, deployment, 3, 7)) {
             assertThat(countReleasedServers()).isEqualTo(6);
-            CURRENT.runCommands(directory, "cluster add-archive", "cluster up");
+            upgradeTimeMs = System.currentTimeMillis();
             System.out.print(CURRENT.runCommand(directory, "upgrade run --timeout-s 180"));
             assertThat(countReleasedServers()).isZero();
             assertThat(readRulesVersion()).isEqualTo(RulesVersion.CURRENT);
@@ -115,24 +113,20 @@ final class ReleaseUpgradeTest {
                     .isLessThanOrEqualTo(MAX_GAP_MS);
         }
         checkDataWithReleasedCommands();
-        checkImportedFills(deployment, 5);
+        checkImportedFills(5, upgradeTimeMs);
     }
 
     /** The archive starts with the new cluster, and takes the earlier fills from a released gateway's file. */
-    private static void checkImportedFills(Deployment deployment, int buyerId) throws IOException {
-        Supplier<HistoryPage<AccountEvent.Fill>> firstPage =
-                () -> callExchange(buyerId, client -> new HistoryClient(client).readPage(HistoryQuery.FILLS));
-        assertThat(firstPage.get().gaps())
-                .extracting(HistoryPage.Gap::fromTimeMs)
-                .containsExactly(0L);
-        HistoryPage.Gap gap = firstPage.get().gaps().getFirst();
-        Files.copy(
-                deployment.getDataDirectory("gateway-0").resolve("fill-history"),
-                deployment.getDataDirectory("archive-0").resolve("fill-history"));
-        Waits.waitUntil(
-                "the archive has imported the file",
-                TIMEOUT,
-                () -> !firstPage.get().gaps().contains(gap));
+    private static void checkImportedFills(int buyerId, long upgradeTimeMs) {
+        Waits.waitUntil("the archive has imported every fill since the gateways started", TIMEOUT, () -> {
+            HistoryPage<AccountEvent.Fill> page =
+                    callExchange(buyerId, client -> new HistoryClient(client).readPage(HistoryQuery.FILLS));
+            assertThat(page.gaps()).extracting(HistoryPage.Gap::fromTimeMs).containsExactly(0L);
+            AccountEvent.Fill first = page.rows().getFirst();
+            return Math.abs(first.positionLots()) == first.lots()
+                    && page.gaps().getFirst().toTimeMs() <= first.timeMs()
+                    && first.timeMs() < upgradeTimeMs;
+        });
         long positionLots = 0;
         for (AccountEvent.Fill fill : callExchange(
                 buyerId,
