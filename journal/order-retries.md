@@ -16,12 +16,28 @@ cancel do the same. Retries were matched on too few terms, and replies filled wh
 | Count at most 1 s for each gap between batches, and nothing while no session is connected | Chosen. One more field in the exchange record; it covers a lost majority, a restart and the loss of all gateways |
 
 The engine cannot see that one gateway is cut off while others trade. That gateway's session still learns the outcome by its
-resend, so the web API keeps each placement that it answered with -1007 until 10 s after that. What remains: a client whose
-gateway crashed, and who waits over 10 s although another gateway serves. Looking each new id up in the archive was
-rejected: orders would depend on the archive, and a program that reuses an id after 10 s, as it may, would get a false success.
-Such a client queries the order first.
+resend, so the web API keeps each placement that it answered with -1007 until 10 s after that. 
 
 The cap became admission control. Closing an order moves a record and takes no memory, so only new orders need a limit.
+
+## A late retry
+
+A client whose gateway crashed, and whose timeout and back-off took over 10 s, still ran its order twice.
+
+| Option | Verdict |
+| --- | --- |
+| Tell the client to query first | The first choice. No stock client does it |
+| Look each new id up in the archive | Orders would depend on the archive |
+| 10 minutes for every order | 7.7 GB at the reference load, for sessions that have sequence numbers and do not need it |
+| 10 minutes only for orders that traded | An order that the dead-man switch cancelled would come back |
+| A flag in the order | Rules version 2 refuses it, so a gateway would have to know at which request the rules change |
+| 10 minutes for orders from the web API's session slots, in a second FIFO | Chosen. No message changes, and released gateways get it too. A binary order costs one comparison of a field in a cache line that it reads anyway |
+
+Memory is bounded by refusing, never by forgetting. The account's limit of 1,000,000 is above the 600,000 that the default rate limit
+allows in 10 minutes. From 2^25 in all (4.3 GB of records, 56,000 web orders a second for the whole time) it falls to 256, so
+that the heavy accounts are refused and the others trade on.
+
+The price: a program that reuses an id within 10 minutes gets the old order or -4116. No rule can tell that from a retry.
 
 ## Orders without a client order id
 

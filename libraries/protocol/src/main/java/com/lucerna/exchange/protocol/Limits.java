@@ -11,6 +11,9 @@ public final class Limits {
 
     public static final int MAX_CLIENT_ORDER_ID_LENGTH = 36;
     public static final int MAX_SHARDS_PER_GATEWAY = 16;
+    /** The slots from here to those for market data are the web API's. Its clients retry by client order id. */
+    public static final int FIRST_WEB_SLOT = 256;
+
     /** A gateway serves the sessions from this slot on with the threads that it keeps for market data. */
     public static final int FIRST_MARKET_DATA_SLOT = 1 << 15;
 
@@ -28,6 +31,10 @@ public final class Limits {
     public static final int CASH_DECIMALS = 6;
 
     private Limits() {}
+
+    public static boolean isWebSlot(int slot) {
+        return slot >= FIRST_WEB_SLOT && slot < FIRST_MARKET_DATA_SLOT;
+    }
 
     public static boolean isMarketDataSession(int keyId, int slot) {
         return keyId == OBSERVER_KEY_ID || slot >= FIRST_MARKET_DATA_SLOT;

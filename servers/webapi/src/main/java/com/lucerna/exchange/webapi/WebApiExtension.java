@@ -42,8 +42,6 @@ import org.agrona.concurrent.SystemEpochClock;
 
 /** Runs the web API in a gateway process. It reaches the exchange as any client does, through the binary protocol. */
 public final class WebApiExtension implements GatewayExtension {
-    /** Each gateway has a slot of its own from here on, so that one key can use several gateways at once. */
-    private static final int FIRST_SLOT = 256;
 
     /** Far above the limit on keys. */
     private static final int UNISSUED_KEY_ID = 999_999_999;
@@ -65,7 +63,8 @@ public final class WebApiExtension implements GatewayExtension {
         List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, Deployment.getGatewayName(gatewayIndex));
         Function<ApiKey, SessionOptions> optionsFactory =
                 key -> SessionOptions.createDefault(List.of(gateway.resolveAddress()), key)
-                        .withSlot(FIRST_SLOT + gatewayIndex);
+                        // Each gateway has a slot of its own, so that one key can use several gateways at once.
+                        .withSlot(Limits.FIRST_WEB_SLOT + gatewayIndex);
         SessionOptions observerOptions = SessionOptions.createDefault(
                 List.of(MARKET_DATA_ADDRESS), ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.Queries;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How long a client order id stays reserved, and what a query tells of a known order. */
@@ -26,6 +28,36 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
         serveFor(8_500);
         assertThat(placeImmediateOrder()).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
         serveFor(500);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void orderOfTheWebApiIsKnownForTenMinutes() {
+        createAmpleTraders(A);
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT + 1, false);
+        IntStream.range(0, 599).forEach(_ -> driver.advanceTime(1_000));
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+
+        driver.advanceTime(1_000);
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void accountAtItsLimitOfClosedWebOrdersIsRefusedAndLosesNone() {
+        createAmpleTraders(A, B);
+        driver.administerExchange(Commands.encodeSetAccount(A, 1, 0));
+        List.of(A, B).forEach(keyId -> driver.logInKey(keyId, Limits.FIRST_WEB_SLOT, false));
+        IntStream.range(0, 10)
+                .forEach(index ->
+                        assertThat(placeImmediateOrder(A, "id" + index)).isEqualTo(ResultCode.OK));
+
+        assertThat(placeImmediateOrder()).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(placeImmediateOrder(A, "id0")).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+        assertThat(placeImmediateOrder(B, "id0")).isEqualTo(ResultCode.OK);
+        driver.logInKey(A, false);
         assertThat(placeImmediateOrder()).isEqualTo(ResultCode.OK);
     }
 
@@ -94,9 +126,13 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
     }
 
     private ResultCode placeImmediateOrder() {
-        return placeOrder(A, Side.BUY, 1, 100, order -> {
+        return placeImmediateOrder(A, CLIENT_ORDER_ID);
+    }
+
+    private ResultCode placeImmediateOrder(int accountId, String clientOrderId) {
+        return placeOrder(accountId, Side.BUY, 1, 100, order -> {
                     order.timeInForce = TimeInForce.IOC;
-                    order.clientOrderId = CLIENT_ORDER_ID;
+                    order.clientOrderId = clientOrderId;
                 })
                 .code();
     }

@@ -149,7 +149,7 @@ final class RandomHistory {
                 .forEach(id -> commands.add(Commands.encodeSetAccount(id, 0, 0)));
         for (int count = draws.pickOne(3, 8, 8, 24, 24); count > 0; count--) {
             accountId += draws.drawInt(1, maxIdGap);
-            var client = new Client(clients.size() + 1, accountId, draws.pickOne(0, 0, 65_535));
+            var client = new Client(clients.size() + 1, accountId, draws.pickOne(0, Limits.FIRST_WEB_SLOT, 65_535));
             clients.add(client);
             commands.add(Commands.encodeSetAccount(accountId, draws.pickOne(0, 0, 0, 0, 6), draws.drawInt(0, 9)));
             commands.add(Commands.encodeIssueKey(client.keyId, accountId, ExchangeDriver.TRADER_SCOPES));

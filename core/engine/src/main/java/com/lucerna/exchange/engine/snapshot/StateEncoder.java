@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ConditionRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.KnownOrders;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -34,8 +35,7 @@ public final class StateEncoder implements FrozenState {
     private final FrozenTable results;
     private final FrozenTable orders;
     private final FrozenTable conditions;
-    private final int oldestClosedIndex;
-    private final int closedCount;
+    private final List<KnownOrders.ClosedList> closedLists;
     private final int formatVersion;
 
     // Created by the walking thread.
@@ -59,8 +59,7 @@ public final class StateEncoder implements FrozenState {
         results = state.sessions.results.blocks.freezeTable(viewPosition);
         orders = state.knownOrders.table.freezeTable(viewPosition);
         conditions = state.knownOrders.conditions.freezeTable(viewPosition);
-        oldestClosedIndex = state.knownOrders.getOldestClosedIndex();
-        closedCount = state.knownOrders.getClosedCount();
+        closedLists = state.knownOrders.describeClosedLists();
         formatVersion = ChunkBuffer.getFormatVersion(state.getRulesVersion());
     }
 
@@ -163,8 +162,7 @@ public final class StateEncoder implements FrozenState {
                         scratch,
                         ID_PREFIX_BYTES,
                         order -> selectKey(OrderRecord.isOpen(order), OrderRecord.ORDER_ID.get(order)));
-            case CLOSED_ORDER ->
-                new LinkedRecordSource(orders, OrderRecord.ACCOUNT_NEXT).startList(oldestClosedIndex, closedCount);
+            case CLOSED_ORDER -> openClosedOrders();
             case ORDER_CONDITION ->
                 new SortedRecordSource(
                         conditions,
@@ -174,6 +172,14 @@ public final class StateEncoder implements FrozenState {
                                 ConditionRecord.hasEncodedState(condition), ConditionRecord.ORDER_ID.get(condition)));
             case END -> _ -> false;
         };
+    }
+
+    private RecordSource openClosedOrders() {
+        return closedLists.stream()
+                .<RecordSource>map(list -> new LinkedRecordSource(orders, OrderRecord.ACCOUNT_NEXT)
+                        .startList(list.oldestIndex(), list.orderCount()))
+                .reduce((first, second) -> target -> first.readNextRecord(target) || second.readNextRecord(target))
+                .orElseThrow();
     }
 
     private static long selectKey(boolean isEncoded, long key) {

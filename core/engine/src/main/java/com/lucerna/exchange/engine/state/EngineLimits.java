@@ -15,6 +15,15 @@ public final class EngineLimits {
     public static final int MAX_CLOSED_ORDERS = 1 << 20;
 
     public static final int MAX_KNOWN_ORDERS = MAX_OPEN_ORDERS + MAX_CLOSED_ORDERS;
+
+    /** An account's limit of closed orders of the web API, as a multiple of its limit of open orders. */
+    static final int CLOSED_WEB_ORDERS_PER_OPEN_ORDER = 10;
+
+    /** While this many are known in all, that limit is at most {@link #REDUCED_CLOSED_WEB_ORDER_LIMIT}. */
+    static final int LIMIT_REDUCTION_WEB_ORDER_COUNT = 1 << 25;
+
+    static final int REDUCED_CLOSED_WEB_ORDER_LIMIT = 256;
+
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
     public static final int MAX_UNTRIGGERED_ORDERS = 1_024;
     public static final int MAX_SESSIONS_PER_KEY = 256;

@@ -9,20 +9,24 @@ import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.UnsafeApi;
 
-/** The records of all known orders, their indexes by id and by client order id, and the FIFO of closed orders. */
+/** The records of all known orders, their indexes by id and by client order id, and the FIFOs of closed orders. */
 public final class KnownOrders {
     private static final int MAX_RECORD_COUNT = EngineLimits.MAX_KNOWN_ORDERS + 2;
-    private static final int INITIAL_RING_SIZE = 2 * EngineLimits.MAX_CLOSED_ORDERS;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
+    private static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
     private static final int BASE_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
 
     /** Less than the length of a placement, so that batches of any size forget orders faster than they add them. */
     private static final int INPUT_BYTES_PER_FORGOTTEN_ORDER = 16;
 
     private static final int PREFETCH_GROUP_SIZE = 32;
+
+    /** Closed orders that are linked by {@link OrderRecord#ACCOUNT_NEXT}. */
+    public record ClosedList(int oldestIndex, int orderCount) {}
 
     public final Table table;
     public final Table conditions;
@@ -34,16 +38,13 @@ public final class KnownOrders {
     private final long hashSeed;
     private final Prefetcher prefetcher = new Prefetcher();
 
-    /** The indexes of the closed orders, oldest first from {@link #oldestClosedSlot}. */
-    private final Region closedRing;
+    private final ClosedOrderQueue closedOrders;
 
-    private int ringSize = INITIAL_RING_SIZE;
-    private int oldestClosedSlot;
+    /** The closed orders of the web API, whose clients have no sequence numbers and may retry much later. */
+    private final ClosedOrderQueue closedWebOrders;
 
-    /** How many of the oldest closed orders have been prefetched. */
-    private int prefetchedCount;
-
-    private int closedCount;
+    /** For each account id, the int32 count of its orders in {@link #closedWebOrders}. */
+    private final Region webOrderCounts;
 
     KnownOrders(Store store, long global, BooleanSupplier hasRulesV3) {
         this.global = global;
@@ -54,7 +55,9 @@ public final class KnownOrders {
                 new SequentialIdIndex(store, table, OrderRecord.ORDER_ID, OrderRecord.ID_CHAIN_NEXT, MAX_RECORD_COUNT);
         orderByClientId = new HashIndex(store, "client order id index", MAX_RECORD_COUNT);
         hashSeed = store.getHashSeed();
-        closedRing = store.createRegion("closed orders", 2L * Integer.highestOneBit(MAX_RECORD_COUNT) * Integer.BYTES);
+        closedOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_ORDER_RETENTION_MS);
+        closedWebOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_WEB_ORDER_RETENTION_MS);
+        webOrderCounts = store.createRegion("closed web order counts", (EngineLimits.MAX_ID + 1L) * Integer.BYTES);
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -102,31 +105,19 @@ public final class KnownOrders {
     void retainClosedOrder(long order) {
         OrderRecord.CLOSE_TIME_MS.set(order, RuleClocks.getServiceMs(global));
         appendClosedOrder(order);
-        if (closedCount > EngineLimits.MAX_CLOSED_ORDERS && !hasRulesV3.getAsBoolean()) {
-            forgetOldestClosedOrder();
+        if (closedOrders.getOrderCount() > EngineLimits.MAX_CLOSED_ORDERS && !hasRulesV3.getAsBoolean()) {
+            forgetOldestOrder(closedOrders);
         }
     }
 
-    /** Appends an indexed, closed order to the FIFO. */
+    /** Appends an indexed, closed order to its FIFO. */
     public void appendClosedOrder(long order) {
-        if (closedCount == ringSize) {
-            growRing();
+        if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
+            closedWebOrders.appendOrder(order);
+            addWebOrderCount(order, 1);
+        } else {
+            closedOrders.appendOrder(order);
         }
-        if (closedCount > 0) {
-            OrderRecord.ACCOUNT_NEXT.set(getClosedOrder(closedCount - 1), table.getIndex(order));
-        }
-        closedRing.ensureUsed(getClosedOffset(closedCount) + Integer.BYTES);
-        UnsafeApi.putInt(closedRing.getAddress() + getClosedOffset(closedCount), table.getIndex(order));
-        closedCount++;
-    }
-
-    /** Doubles a full ring, by moving the slots before the oldest one to its end. */
-    private void growRing() {
-        long ringBytes = (long) ringSize * Integer.BYTES;
-        long wrappedBytes = (long) oldestClosedSlot * Integer.BYTES;
-        closedRing.ensureUsed(ringBytes + wrappedBytes);
-        UnsafeApi.copyMemory(closedRing.getAddress(), closedRing.getAddress() + ringBytes, wrappedBytes);
-        ringSize *= 2;
     }
 
     /** Returns whether a new order must be rejected, since no closed order is forgotten early to make room for it. */
@@ -134,25 +125,34 @@ public final class KnownOrders {
         return table.getRecordCount() >= EngineLimits.MAX_KNOWN_ORDERS && hasRulesV3.getAsBoolean();
     }
 
-    public int getClosedCount() {
-        return closedCount;
+    /** Returns whether the account has so many closed orders of the web API that a new one must be rejected. */
+    public boolean isFullOfWebOrders(int accountId, int maxOpenOrders) {
+        int orderCount = UnsafeApi.getInt(webOrderCounts.getAddress() + (long) accountId * Integer.BYTES);
+        return orderCount >= (long) maxOpenOrders * EngineLimits.CLOSED_WEB_ORDERS_PER_OPEN_ORDER
+                || (orderCount >= EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT
+                        && closedWebOrders.getOrderCount() >= EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT);
     }
 
-    /** Returns the index of the order that closed first, or 0. */
-    public int getOldestClosedIndex() {
-        return closedCount == 0 ? NO_INDEX : table.getIndex(getClosedOrder(0));
+    /** Returns the FIFOs in the order of a snapshot. */
+    public List<ClosedList> describeClosedLists() {
+        return List.of(closedOrders.describeList(), closedWebOrders.describeList());
     }
 
-    /** Forgets one slice of the closed orders whose retention has ended. */
+    /** Forgets one slice of each FIFO's orders whose retention has ended. */
     public void forgetClosedOrders(int inputBytes) {
-        long closeTimeMs = RuleClocks.getServiceMs(global) - CLOSED_ORDER_RETENTION_MS;
         int maxCount = BASE_FORGOTTEN_ORDERS_PER_BATCH
                 + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
-        for (int i = 0; i < maxCount && closedCount > 0; i++) {
-            if (OrderRecord.CLOSE_TIME_MS.get(getClosedOrder(0)) > closeTimeMs) {
+        forgetDueOrders(closedOrders, maxCount);
+        forgetDueOrders(closedWebOrders, maxCount);
+    }
+
+    private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {
+        long closeTimeMs = RuleClocks.getServiceMs(global) - queue.retentionMs;
+        for (int i = 0; i < maxCount && queue.getOrderCount() > 0; i++) {
+            if (OrderRecord.CLOSE_TIME_MS.get(queue.getOrder(0)) > closeTimeMs) {
                 return;
             }
-            forgetOldestClosedOrder();
+            forgetOldestOrder(queue);
         }
     }
 
@@ -160,9 +160,10 @@ public final class KnownOrders {
     void clearLaterFields() {
         for (int index = 1; index < table.getIndexLimit(); index++) {
             long order = table.getRecord(index);
-            if (OrderRecord.UPDATE_AGE.get(order) != 0) {
+            if (OrderRecord.UPDATE_AGE.get(order) != 0 || OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
                 table.prepareWrite(order);
                 OrderRecord.UPDATE_AGE.set(order, 0);
+                OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.FROM_WEB_API);
             }
         }
         for (int index = 1; index < conditions.getIndexLimit(); index++) {
@@ -174,10 +175,16 @@ public final class KnownOrders {
                 ConditionRecord.UPDATE_TIME_MS.set(condition, 0);
             }
         }
-        for (int distance = 0; distance < closedCount; distance++) {
-            table.prepareWrite(getClosedOrder(distance));
-            OrderRecord.CLOSE_CAUSE.set(getClosedOrder(distance), 0);
-            OrderRecord.CLOSE_TIME_MS.add(getClosedOrder(distance), GlobalRecord.OUTAGE_MS.get(global));
+        while (closedWebOrders.getOrderCount() > 0) {
+            long order = closedWebOrders.removeOldestOrder();
+            addWebOrderCount(order, -1);
+            closedOrders.appendOrder(order);
+        }
+        for (int distance = 0; distance < closedOrders.getOrderCount(); distance++) {
+            long order = closedOrders.getOrder(distance);
+            table.prepareWrite(order);
+            OrderRecord.CLOSE_CAUSE.set(order, 0);
+            OrderRecord.CLOSE_TIME_MS.add(order, GlobalRecord.OUTAGE_MS.get(global));
         }
     }
 
@@ -196,36 +203,35 @@ public final class KnownOrders {
                 + orderByClientId.getLiveBytes();
     }
 
-    private void forgetOldestClosedOrder() {
-        if (prefetchedCount == 0) {
-            prefetchOldestClosedOrders();
+    private void forgetOldestOrder(ClosedOrderQueue queue) {
+        if (queue.prefetchedCount == 0) {
+            prefetchOldestOrders(queue);
         }
-        prefetchedCount--;
-        long order = getClosedOrder(0);
-        oldestClosedSlot = (oldestClosedSlot + 1) & (ringSize - 1);
-        closedCount--;
+        long order = queue.removeOldestOrder();
+        if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
+            addWebOrderCount(order, -1);
+        }
         orderById.removeRecord(order);
         orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
         freeOrder(order);
     }
 
-    private void prefetchOldestClosedOrders() {
-        prefetchedCount = Math.min(closedCount, PREFETCH_GROUP_SIZE);
-        for (int i = 0; i < prefetchedCount; i++) {
-            OrderRecord.prefetchBothLines(getClosedOrder(i));
+    private void prefetchOldestOrders(ClosedOrderQueue queue) {
+        queue.prefetchedCount = Math.min(queue.getOrderCount(), PREFETCH_GROUP_SIZE);
+        for (int i = 0; i < queue.prefetchedCount; i++) {
+            OrderRecord.prefetchBothLines(queue.getOrder(i));
         }
-        for (int i = 0; i < prefetchedCount; i++) {
-            orderById.prefetchBucket(OrderRecord.ORDER_ID.get(getClosedOrder(i)));
-            prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(getClosedOrder(i))));
+        for (int i = 0; i < queue.prefetchedCount; i++) {
+            orderById.prefetchBucket(OrderRecord.ORDER_ID.get(queue.getOrder(i)));
+            prefetcher.touchLine(orderByClientId.getHomeSlot(computeClientIdHash(queue.getOrder(i))));
         }
     }
 
-    private long getClosedOrder(int distance) {
-        return table.getRecord(UnsafeApi.getInt(closedRing.getAddress() + getClosedOffset(distance)));
-    }
-
-    private long getClosedOffset(int distance) {
-        return (long) ((oldestClosedSlot + distance) & (ringSize - 1)) * Integer.BYTES;
+    private void addWebOrderCount(long order, int change) {
+        long offset = (long) OrderRecord.ACCOUNT_ID.get(order) * Integer.BYTES;
+        webOrderCounts.ensureUsed(offset + Integer.BYTES);
+        long address = webOrderCounts.getAddress() + offset;
+        UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
     }
 
     private int computeClientIdHash(long order) {

@@ -78,6 +78,9 @@ public final class OrderRecord {
 
     public static final int HAS_EXPIRY = 1 << 12;
 
+    /** The order stays known for longer after it closes. Never set before rules version 3. */
+    public static final int FROM_WEB_API = 1 << 13;
+
     private static final int TIME_IN_FORCE_SHIFT = 1;
     private static final int FLAGS_SHIFT = 3;
     private static final int SELF_TRADE_SHIFT = 6;

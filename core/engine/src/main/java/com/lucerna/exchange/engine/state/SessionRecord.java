@@ -34,12 +34,13 @@ public final class SessionRecord {
     /** Derived: the block in which the last search for a stored result ended, or 0. */
     static final Field.Int32 RESULT_HINT = LAYOUT.addInt32("resultHint");
 
+    public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
+
     public static final Field.Int64 CONNECTION_NUMBER = LAYOUT.addInt64("connectionNumber");
     public static final Field.Int64 LOGIN_ID = LAYOUT.addInt64("loginId");
     public static final Field.Int64 TIMER_DEADLINE_MS = LAYOUT.addInt64("timerDeadlineMs");
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
-    public static final Field.Uint16 SLOT = LAYOUT.addUint16("slot");
     static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");
     static final Field.Int32 KEY_NEXT = LAYOUT.addInt32("keyNext");
 

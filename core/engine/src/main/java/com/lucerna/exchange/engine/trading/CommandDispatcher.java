@@ -75,7 +75,7 @@ final class CommandDispatcher {
         handlers[PlaceOrderDecoder.TEMPLATE_ID] = new Handler() {
             @Override
             ResultCode executeCommand(long session, int accountId, long message) {
-                return orders.placeOrder(accountId, message);
+                return orders.placeOrder(session, accountId, message);
             }
         };
         handlers[PlaceConditionalOrderDecoder.TEMPLATE_ID] = handlers[PlaceOrderDecoder.TEMPLATE_ID];

@@ -98,11 +98,19 @@ public final class ExchangeDriver implements AutoCloseable {
 
     /** Starts a new connection on slot 0 of the key. */
     public LoginOutputDecoder logInKey(int keyId, boolean cancelsOnDisconnect) {
+        return logInKey(keyId, 0, cancelsOnDisconnect);
+    }
+
+    /** Starts a new connection, which carries the key's following commands. */
+    public LoginOutputDecoder logInKey(int keyId, int slot, boolean cancelsOnDisconnect) {
         List<Output> batchOutputs =
-                executeInputs(Inputs.encodeLogin(keyId, 0, cancelsOnDisconnect, position + 1, position + 1));
+                executeInputs(Inputs.encodeLogin(keyId, slot, cancelsOnDisconnect, position + 1, position + 1));
         LoginOutputDecoder login =
                 Output.selectMessages(batchOutputs, LoginOutputDecoder.class).getFirst();
-        logins.put(keyId, login);
+        LoginOutputDecoder previous = logins.put(keyId, login);
+        if (previous != null && previous.sessionId() != login.sessionId()) {
+            lastSequences.put(keyId, login.lastSequence());
+        }
         return login;
     }
 

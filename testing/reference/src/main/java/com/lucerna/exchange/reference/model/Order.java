@@ -30,6 +30,7 @@ final class Order {
     long filledLots;
     long filledNotional;
     long triggerPriceTicks;
+    boolean isFromWebApi;
     long expireTimeMs;
     long createTimeMs;
     long closeTimeMs;

@@ -41,7 +41,7 @@ final class OrderEntry {
         this.matching = matching;
     }
 
-    Outcome placeOrder(Account account, OrderRequest request) {
+    Outcome placeOrder(Account account, int slot, OrderRequest request) {
         boolean isImmediate = request.timeInForce == TimeInForce.IOC || request.timeInForce == TimeInForce.FOK;
         require(!request.isPostOnly || !(request.isMarket || isImmediate), ResultCode.MALFORMED);
         require(request.clientOrderId.matches("[!-~]{0,36}"), ResultCode.INVALID_CLIENT_ORDER_ID);
@@ -50,6 +50,9 @@ final class OrderEntry {
             return Outcome.describeOrder(ResultCode.DUPLICATE_CLIENT_ORDER_ID, duplicate);
         }
         Order order = createOrder(account, state.getMarket(request.marketId), request);
+        order.isFromWebApi = Arithmetic.isInRange(slot, 256, 32_767)
+                && !order.clientOrderId.isEmpty()
+                && state.hasRules(RulesVersion.V3);
         validateOrder(order);
         if (order.isReduceOnly && !order.clientOrderId.isEmpty() && state.hasRules(RulesVersion.V3)) {
             order.requestedLots = order.quantityLots;
@@ -111,6 +114,7 @@ final class OrderEntry {
                     ResultCode.LIMIT_EXCEEDED);
         }
         require(!registry.isFull(), ResultCode.LIMIT_EXCEEDED);
+        require(!order.isFromWebApi || registry.hasRoomForWebOrder(account), ResultCode.LIMIT_EXCEEDED);
         require(state.feeAccount.cash <= ExchangeState.BALANCE_LIMIT, ResultCode.LIMIT_EXCEEDED);
     }
 

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ final class OrderRegistry {
 
     private static final int INPUT_BYTES_PER_FORGOTTEN_ORDER = 16;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
+    private static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
     private static final int FORGET_SLICE_SIZE = 1024;
     private static final int BASE_REMOVAL_COUNT = 16;
     private static final int INPUT_BYTES_PER_REMOVAL = 64;
@@ -49,9 +51,9 @@ final class OrderRegistry {
         state.openOrders.remove(order.id);
         order.account.openOrders.remove(order.id);
         if (!order.clientOrderId.isEmpty()) {
-            state.closedOrders.addLast(order);
+            (order.isFromWebApi ? state.closedWebOrders : state.closedOrders).addLast(order);
             if (state.closedOrders.size() > MAX_CLOSED_ORDERS && !state.hasRules(RulesVersion.V3)) {
-                forgetOldestOrder();
+                forgetOldestOrder(state.closedOrders);
             }
         }
         events.emitOrderEvent(order, reason);
@@ -136,16 +138,28 @@ final class OrderRegistry {
 
     boolean isFull() {
         return state.hasRules(RulesVersion.V3)
-                && state.openOrders.size() + state.closedOrders.size() >= MAX_KNOWN_ORDERS;
+                && state.openOrders.size() + state.closedOrders.size() + state.closedWebOrders.size()
+                        >= MAX_KNOWN_ORDERS;
+    }
+
+    boolean hasRoomForWebOrder(Account account) {
+        long closedCount = account.ordersByClientId.values().stream()
+                .filter(order -> order.isFromWebApi && !order.isOpen())
+                .count();
+        return closedCount < 10L * account.maxOpenOrders
+                && (closedCount < 256 || state.closedWebOrders.size() < 1 << 25);
     }
 
     /** Drops what rules version 2 does not keep. */
     void clearLaterFields() {
+        state.closedOrders.addAll(state.closedWebOrders);
+        state.closedWebOrders.clear();
         Stream.concat(state.openOrders.values().stream(), state.closedOrders.stream())
                 .forEach(order -> {
                     order.updateTimeMs = 0;
                     order.closeReason = OrderReason.PLACED;
                     order.requestedLots = 0;
+                    order.isFromWebApi = false;
                     order.closeTimeMs += state.outageMs;
                 });
         state.outageMs = 0;
@@ -154,18 +168,23 @@ final class OrderRegistry {
     }
 
     void forgetClosedOrders(int inputBytes) {
-        long dueCount = state.closedOrders.stream()
-                .takeWhile(order -> order.closeTimeMs + CLOSED_ORDER_RETENTION_MS <= state.nowMs - state.outageMs)
+        forgetDueOrders(state.closedOrders, CLOSED_ORDER_RETENTION_MS, inputBytes);
+        forgetDueOrders(state.closedWebOrders, CLOSED_WEB_ORDER_RETENTION_MS, inputBytes);
+    }
+
+    private void forgetDueOrders(Deque<Order> orders, long retentionMs, int inputBytes) {
+        long dueCount = orders.stream()
+                .takeWhile(order -> order.closeTimeMs + retentionMs <= state.nowMs - state.outageMs)
                 .limit(FORGET_SLICE_SIZE
                         + (state.hasRules(RulesVersion.V3) ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0))
                 .count();
         for (long index = 0; index < dueCount; index++) {
-            forgetOldestOrder();
+            forgetOldestOrder(orders);
         }
     }
 
-    private void forgetOldestOrder() {
-        Order order = state.closedOrders.removeFirst();
+    private static void forgetOldestOrder(Deque<Order> orders) {
+        Order order = orders.removeFirst();
         order.account.ordersByClientId.remove(order.clientOrderId);
     }
 }

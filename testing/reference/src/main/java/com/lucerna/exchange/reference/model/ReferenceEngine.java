@@ -101,13 +101,14 @@ public final class ReferenceEngine implements BatchExecutor {
         }
     }
 
-    private Outcome executeCommand(ExchangeState.Key key, EncodedMessage message) {
+    private Outcome executeCommand(Session session, EncodedMessage message) {
+        ExchangeState.Key key = session.key;
         try {
             return switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
                 case PlaceOrderDecoder command ->
-                    orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
+                    orderEntry.placeOrder(authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command));
                 case PlaceConditionalOrderDecoder command ->
-                    orderEntry.placeOrder(authorizeTrading(key), OrderRequest.decodeCommand(command));
+                    orderEntry.placeOrder(authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command));
                 case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
                 case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
                 case MassCancelDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command);

@@ -29,7 +29,7 @@ final class Sessions {
 
     /** Executes one command of a session's key. */
     interface CommandHandler {
-        Outcome executeCommand(ExchangeState.Key key, EncodedMessage command);
+        Outcome executeCommand(Session session, EncodedMessage command);
     }
 
     private final ExchangeState state;
@@ -191,7 +191,7 @@ final class Sessions {
                 session.lastSequence = sequence;
                 Outcome outcome = isExpired
                         ? Outcome.createFromCode(ResultCode.EXPIRED, 0)
-                        : handler.executeCommand(session.key, commands.get(index));
+                        : handler.executeCommand(session, commands.get(index));
                 session.results.put(
                         sequence,
                         new Session.StoredResult(

@@ -13,6 +13,7 @@ import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +115,50 @@ final class WebApiTest {
             }
         }
         assertThat(List.copyOf(orderIds.values())).isNotEmpty().isSorted();
+    }
+
+    @Test
+    void retryReturnsTheOriginalOrderAfterTheIdsOfBinarySessionsAreFree() throws Exception {
+        ApiKey key = createKey();
+        long orderId = placeImmediateOrder(key);
+
+        try (ExchangeClient trader = exchange.connectClient(key.keyId())) {
+            var order = new OrderRequest()
+                    .setLimit(TestExchange.MARKET_ID, Side.BUY, 1, 1)
+                    .setTimeInForce(TimeInForce.IOC)
+                    .setClientOrderId("binary");
+            assertThat(trader.placeOrder(order).isOk()).isTrue();
+            while (!trader.placeOrder(order).isOk()) {
+                Thread.sleep(200);
+            }
+        }
+
+        assertThat(placeImmediateOrder(key)).isEqualTo(orderId);
+    }
+
+    private long placeImmediateOrder(ApiKey key) throws Exception {
+        Map<String, String> terms = Map.of(
+                "symbol",
+                "TEST-USD",
+                "side",
+                "BUY",
+                "type",
+                "LIMIT",
+                "timeInForce",
+                "IOC",
+                "price",
+                "900",
+                "quantity",
+                "0.001",
+                "newClientOrderId",
+                "retried");
+        WebClient.Stream stream = first.openStream();
+        JsonNode reply;
+        do {
+            stream.sendCall(1, "order.place", WebClient.signParameters(key, terms));
+            reply = stream.takeReply();
+        } while (reply.get("status").asInt() == 503);
+        return reply.get("result").get("orderId").asLong();
     }
 
     @Test

@@ -18,6 +18,7 @@ import com.lucerna.exchange.engine.state.OpenOrders;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
+import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
@@ -83,7 +84,7 @@ public final class OrderCommands {
         return order != NO_RECORD && OrderRecord.ACCOUNT_ID.get(order) == accountId ? order : NO_RECORD;
     }
 
-    public ResultCode placeOrder(int accountId, long message) {
+    public ResultCode placeOrder(long session, int accountId, long message) {
         boolean isConditional = WireFields.TEMPLATE_ID.get(message) == PlaceConditionalOrderDecoder.TEMPLATE_ID;
         triggerKind = isConditional ? WireFields.TRIGGER_KIND.get(message) : 0;
         triggerPriceTicks = isConditional ? WireFields.TRIGGER_PRICE_TICKS.get(message) : 0;
@@ -108,6 +109,9 @@ public final class OrderCommands {
                 return ResultCode.DUPLICATE_CLIENT_ORDER_ID;
             }
             attributes |= OrderRecord.HAS_CLIENT_ORDER_ID;
+            if (Limits.isWebSlot(SessionRecord.SLOT.get(session)) && state.hasRules(RulesVersion.V3)) {
+                attributes |= OrderRecord.FROM_WEB_API;
+            }
         }
         Market market = markets.findMarket(WireFields.MARKET_ID.get(message));
         if (market == null) {
@@ -233,12 +237,14 @@ public final class OrderCommands {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
-        int maxOpenOrders = AccountRecord.MAX_OPEN_ORDERS.get(account);
-        boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account)
-                        >= (maxOpenOrders == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : maxOpenOrders)
+        int storedLimit = AccountRecord.MAX_OPEN_ORDERS.get(account);
+        int maxOpenOrders = storedLimit == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : storedLimit;
+        boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account) >= maxOpenOrders
                 || openOrders.getOpenCount() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
                 || knownOrders.isFull()
+                || ((attributes & OrderRecord.FROM_WEB_API) != 0
+                        && knownOrders.isFullOfWebOrders(accountId, maxOpenOrders))
                 || accounts.getCash(Limits.FEE_ACCOUNT_ID) > EngineLimits.BALANCE_LIMIT;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
