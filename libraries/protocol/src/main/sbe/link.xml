@@ -47,6 +47,11 @@
   <sbe:message name="ProbeReply" id="185" sinceVersion="2">
     <field name="probeId" id="1" type="int64"/>
   </sbe:message>
+  <!-- The first frame of a shard's second link to a leader that sends probes. That link carries only OperatorStatus and
+       ProbeReply: once a second, and every 50 ms while a probe on the first link is unanswered. -->
+  <sbe:message name="ControlHello" id="186" sinceVersion="2">
+    <field name="shardId" id="1" type="uint16"/>
+  </sbe:message>
   <!-- A message list of inputs, at most 64 KiB, starting with a SourceInput. Dropped unless the operator leads that
        generation and term. -->
   <sbe:message name="Inputs" id="172">

@@ -98,9 +98,11 @@ final class AdmissionControl {
         return cluster.getLeaderSilenceNs() >= holdTimeoutNs;
     }
 
-    /** Returns the refusal for what has waited too long for a leader that takes inputs. */
+    /** Returns the refusal for what has waited too long. A congested link or a handover is no lost majority. */
     RefusalReason getNoLeaderReason() {
-        return cluster.isLeaderCatchingUp() ? RefusalReason.OVERLOADED : RefusalReason.NO_MAJORITY;
+        return cluster.getMajoritySilenceNs() < holdTimeoutNs / 2
+                ? RefusalReason.OVERLOADED
+                : RefusalReason.NO_MAJORITY;
     }
 
     /** Returns whether something that arrived at {@code receiveTimeNs} may no longer wait for a leader. */

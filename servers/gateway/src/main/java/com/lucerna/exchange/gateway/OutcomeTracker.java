@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
+import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RequestsIgnoredOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
@@ -27,6 +29,9 @@ final class OutcomeTracker {
 
     /** The entries before this position have been reported as unknown, or were complete. */
     private long reportedPosition;
+
+    /** The sessions of the entries before this position have been told of the present isolation. */
+    private long notifiedPosition;
 
     private boolean wasMajorityLost;
 
@@ -113,6 +118,11 @@ final class OutcomeTracker {
             refuseHeldRequests();
         }
         wasMajorityLost = isMajorityLost;
+        if (!isMajorityLost && parts.cluster().isIsolated(nowNs)) {
+            sendCutOffNotices();
+        } else {
+            notifiedPosition = 0;
+        }
         reportedPosition = Math.max(reportedPosition, queue.getHeadPosition());
         while (reportedPosition < queue.getTailPosition()
                 && (isMajorityLost || nowNs - queue.getReceiveTimeNs(reportedPosition) >= holdTimeoutNs)) {
@@ -123,13 +133,26 @@ final class OutcomeTracker {
         }
     }
 
+    /** Lets the sessions that wait for results move to another gateway before their requests time out. */
+    private void sendCutOffNotices() {
+        notifiedPosition = Math.max(notifiedPosition, queue.getHeadPosition());
+        for (; notifiedPosition < queue.getTailPosition(); notifiedPosition = queue.getNextPosition(notifiedPosition)) {
+            if (queue.getState(notifiedPosition) == InputQueue.AWAITING_RESULTS) {
+                ClientConnection client = requireNonNull(parts.clients()
+                        .findSession(decodeEntry(notifiedPosition).sessionId()));
+                if (client.headEntry == notifiedPosition) {
+                    parts.output().send(client, parts.output().begin(new CutOffEncoder()));
+                }
+            }
+        }
+    }
+
     private void reportUnknown(long entry) {
         RequestsInputDecoder input = decodeEntry(entry);
         ClientConnection client = requireNonNull(parts.clients().findSession(input.sessionId()));
         long firstSequence = Math.max(input.firstSequence(), client.nextResultSequence);
         int count = (int) (input.firstSequence() + queue.getCommandCount(entry) - firstSequence);
-        boolean isCutOff =
-                parts.cluster().findLeader() == null && !parts.cluster().isLeaderCatchingUp();
+        boolean isCutOff = parts.admission().getNoLeaderReason() == RefusalReason.NO_MAJORITY;
         parts.metrics().unknownOutcomes.add(count);
         parts.output()
                 .send(

@@ -40,6 +40,8 @@ final class OverloadControl {
     private long minUnansweredCount;
     private long previousMinUnansweredCount;
     private boolean hasResults;
+    private long answeredCount;
+    private long answersPerSecond;
     private int growthCount;
 
     private long latencyWindowStartNs;
@@ -55,6 +57,7 @@ final class OverloadControl {
 
     void addUnanswered(int requestCount) {
         unansweredCount += requestCount;
+        answeredCount += Math.max(0, -requestCount);
         minUnansweredCount = Math.min(minUnansweredCount, unansweredCount);
     }
 
@@ -83,7 +86,13 @@ final class OverloadControl {
                 SECONDS.toNanos(CLUSTER_QUEUE_LIMIT) / Math.max(1, load.requestsPerSecond()),
                 MIN_INTERVAL_NS,
                 MAX_INTERVAL_NS);
-        updateLimit(nowNs, load, shardRequestsPerSecond);
+        // shardRequestsPerSecond is up to 2 s old, and a session that moves here can multiply it at once.
+        answersPerSecond = (answersPerSecond + SECONDS.toNanos(answeredCount) / (nowNs - intervalStartNs)) / 2;
+        answeredCount = 0;
+        updateLimit(
+                nowNs,
+                load,
+                isOverloaded ? shardRequestsPerSecond : Math.max(shardRequestsPerSecond, answersPerSecond));
         boolean isGrowing = hasResults && minUnansweredCount > Math.max(queueLimit, previousMinUnansweredCount);
         growthCount = isGrowing ? growthCount + 1 : 0;
         isOverloaded =

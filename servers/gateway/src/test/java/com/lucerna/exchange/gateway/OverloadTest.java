@@ -105,6 +105,21 @@ class OverloadTest {
         assertThat(refusedCounts).isEmpty();
     }
 
+    @Test
+    void refusesNothingForNormalJitterWhenABusySessionArrives() {
+        runFor(950, 0, CAPACITY_PER_MS);
+        for (int second = 0; second < 3; second++) {
+            runFor(200, 0, 0);
+            runFor(800, 0, CAPACITY_PER_MS);
+        }
+
+        runFor(300, 40, CAPACITY_PER_MS);
+        runFor(300, 40, 20);
+        runFor(300, 40, CAPACITY_PER_MS);
+
+        assertThat(refusedCounts).isEmpty();
+    }
+
     private void runFor(int durationMs, int heavyRequestsPerMs, int resultsPerMs) {
         for (int endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
             for (int count = 0; count < heavyRequestsPerMs; count += BATCH_SIZE) {

@@ -125,7 +125,7 @@ final class ConsensusParts {
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
         witnesses = new CommitWitnesses(raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
-        fitness = new FitnessMonitor(spec, raft, gateways, clock.nanoTime());
+        fitness = new FitnessMonitor(spec, raft, gateways, appender::getDoneBytes, clock.nanoTime());
         orderPort =
                 new OrderPort(spec, raft, sequencer, witnesses, gateways, coordinator::requestAbort, clock.nanoTime());
         releaser = new OutputReleaser(

@@ -23,6 +23,11 @@ import picocli.CommandLine.Option;
         description = "Create the configuration, keys and certificates of a new exchange.",
         showDefaultValues = true)
 public final class InitCommand implements Subcommand, Runnable {
+    /** The lowest count with a feed shard, which keeps logins and market data off the order path. */
+    private static final int DEFAULT_SHARD_COUNT = 3;
+
+    private static final int MIN_CPUS_PER_LOCAL_GATEWAY = 8;
+
     @Mixin
     private final DeploymentOption deploymentOption = new DeploymentOption();
 
@@ -53,8 +58,12 @@ public final class InitCommand implements Subcommand, Runnable {
             description = "Keeps the second copy of the registry's data. Required with --public-keys.")
     private @Nullable String mirrorHost;
 
-    @Option(names = "--shards", paramLabel = "COUNT", description = "The client threads of each gateway.")
-    private int shardCount = 1;
+    @Option(
+            names = "--shards",
+            paramLabel = "COUNT",
+            description =
+                    "The client threads of each gateway. Default: 3, or 1 if the gateways run here with under 8 CPUs each.")
+    private @Nullable Integer shardCount;
 
     @Option(
             names = "--base-port",
@@ -79,12 +88,22 @@ public final class InitCommand implements Subcommand, Runnable {
         createDeployment(deploymentOption.getDirectory());
     }
 
+    /** A gateway on another host is taken to have the documented size. */
+    static int chooseShardCount(List<String> gatewayHosts, int localCpuCount) {
+        long localGatewayCount = gatewayHosts.stream()
+                .filter(host -> host.equals(DeploymentPlan.LOOPBACK) || host.equals("localhost"))
+                .count();
+        return localCpuCount >= MIN_CPUS_PER_LOCAL_GATEWAY * localGatewayCount ? DEFAULT_SHARD_COUNT : 1;
+    }
+
     void createDeployment(Path directory) {
         var plan = new DeploymentPlan(
                 operatorHosts,
                 gatewayHosts,
                 registryHost,
-                shardCount,
+                Objects.requireNonNullElse(
+                        shardCount,
+                        chooseShardCount(gatewayHosts, Runtime.getRuntime().availableProcessors())),
                 basePort,
                 TimeUnit.SECONDS.toMillis(epochLengthSeconds),
                 electionTimeoutMs,

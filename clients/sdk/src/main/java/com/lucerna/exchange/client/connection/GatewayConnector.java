@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
+import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
 import com.lucerna.exchange.protocol.sbe.DrainingDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
@@ -303,7 +304,9 @@ public final class GatewayConnector implements LinkListener {
             onClose(link, "malformed frame: " + exception.getMessage());
             return;
         }
-        if (link == established) {
+        if (link == established && Messages.getTemplateId(buffer, offset) == CutOffDecoder.TEMPLATE_ID) {
+            handleCutOff();
+        } else if (link == established) {
             session.handleFrame(buffer, offset, length);
         } else if (link == candidate) {
             switch (Messages.getTemplateId(buffer, offset)) {

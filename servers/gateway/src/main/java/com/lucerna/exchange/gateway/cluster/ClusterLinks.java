@@ -50,6 +50,7 @@ public final class ClusterLinks {
     private final OperatorLink.Context context;
     private final ClusterDirectory directory;
     private final Witness witness;
+    private final LeaderLiveness liveness;
     private final Listener listener;
     private final OperatorLink.Handler handler = new Handler();
     private final OutputsDecoder outputsDecoder = new OutputsDecoder();
@@ -80,6 +81,7 @@ public final class ClusterLinks {
         this.listener = listener;
         long nowNs = context.clock().nanoTime();
         witness = new Witness(store, nowNs);
+        liveness = new LeaderLiveness(context.clock());
         generation = witness.getWatermark().generation();
         term = witness.getWatermark().term();
         lastLeaderContactNs = nowNs;
@@ -98,21 +100,21 @@ public final class ClusterLinks {
         return context.clock().nanoTime() - lastLeaderContactNs;
     }
 
-    /** Returns whether a majority has elected an operator that still executes its backlog before it takes inputs. */
-    public boolean isLeaderCatchingUp() {
-        long nowNs = context.clock().nanoTime();
-        for (int index = 0; index < operators.size(); index++) {
-            OperatorLink link = operators.get(index).orderLink();
-            if (link.isElected() && link.isResponsive(nowNs)) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns the time since the last frame, on any link, from an elected leader. It may still be executing its backlog. */
+    public long getMajoritySilenceNs() {
+        return liveness.getSilenceNs();
+    }
+
+    /** Returns whether every operator is silent, which suggests that this gateway is cut off. */
+    public boolean isIsolated(long nowNs) {
+        return getLeaderSilenceNs() >= OperatorLink.SILENCE_THRESHOLD_NS
+                && operators.stream().noneMatch(operator -> operator.orderLink().isResponsive(nowNs));
     }
 
     /** Stops a time in which this shard did not run from counting as the leader's silence. */
     public void excludeOwnStall(long stallNs) {
         lastLeaderContactNs += stallNs;
+        liveness.excludeOwnStall(stallNs);
     }
 
     public int getGeneration() {
@@ -253,6 +255,7 @@ public final class ClusterLinks {
             link.pollTimers(nowNs);
             link.sendHeartbeatIfDue(nowNs);
         }
+        liveness.pollTimers(nowNs);
         witness.saveIfDue(nowNs);
     }
 
@@ -321,6 +324,7 @@ public final class ClusterLinks {
         leader = source;
         generation = sourceGeneration;
         term = source.getTerm();
+        liveness.followLeader(source);
         listener.onLeaderChange();
         LOGGER.info(
                 "shard={} follows operator={} generation={} term={}",
@@ -391,6 +395,9 @@ public final class ClusterLinks {
             }
             if (source.equals(leader)) {
                 lastLeaderContactNs = context.clock().nanoTime();
+            }
+            if (source.equals(leader) || source.isElected()) {
+                liveness.recordContact();
             }
         }
 

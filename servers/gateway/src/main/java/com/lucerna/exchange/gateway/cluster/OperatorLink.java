@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.MessageValidator;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.ControlHelloEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
@@ -73,6 +74,7 @@ public final class OperatorLink {
     private final ProbeReplyEncoder probeEncoder = new ProbeReplyEncoder();
 
     private @Nullable Link link;
+    private boolean isControl;
     private boolean isOpen;
     private boolean needsFlush;
     private long lastReceiveNs;
@@ -84,6 +86,7 @@ public final class OperatorLink {
     private Admission admission = Admission.ALL;
     private boolean isDiskFull;
     private boolean isElected;
+    private boolean isControlLinkOffered;
     private long term;
     private long verifiedPosition;
     private long timeMs;
@@ -94,6 +97,17 @@ public final class OperatorLink {
         this.identity = identity;
         this.handler = handler;
         nextConnectNs = context.clock().nanoTime();
+    }
+
+    /** Returns a second link to this order port, for its status alone, or null if the operator's release has none. */
+    @Nullable
+    OperatorLink createControlLink(Handler controlHandler) {
+        if (!isControlLinkOffered) {
+            return null;
+        }
+        var controlLink = new OperatorLink(context, address, identity, controlHandler);
+        controlLink.isControl = true;
+        return controlLink;
     }
 
     /** Connects when a reconnect is due, and drops a connection that has been silent for too long. */
@@ -121,7 +135,10 @@ public final class OperatorLink {
     }
 
     private void sendHello() {
-        send(begin(new ShardHelloEncoder()).shardId(context.shardId()));
+        send(
+                isControl
+                        ? begin(new ControlHelloEncoder()).shardId(context.shardId())
+                        : begin(new ShardHelloEncoder()).shardId(context.shardId()));
     }
 
     /** Closes the present connection. It is opened again only by {@link #pollTimers}. */
@@ -227,6 +244,7 @@ public final class OperatorLink {
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();
         isElected = status.isElected() == Flag.YES;
+        isControlLinkOffered = status.probeId() != 0;
         if (status.probeId() != 0) {
             send(begin(probeEncoder).probeId(status.probeId()));
             flush();

@@ -7,6 +7,7 @@ import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +25,13 @@ public final class FitnessMonitor {
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final GatewayReach gateways;
+
+    /** The total size of the verified entries that this operator appended. */
+    private final LongSupplier verifiedBytes;
+
     private final SuccessorChooser chooser;
     private final FailureRecord failure = new FailureRecord();
+    private final SurgeDetector surge = new SurgeDetector();
     private final Fitness[] peers;
     private final long[] reportTimesNs;
     private final LinkProbe[] probes;
@@ -35,7 +41,9 @@ public final class FitnessMonitor {
     private long lastLeaderContactNs;
     private long lastFullReachNs;
 
-    public FitnessMonitor(OperatorSpec spec, RaftNode raft, GatewayReach gateways, long nowNs) {
+    public FitnessMonitor(
+            OperatorSpec spec, RaftNode raft, GatewayReach gateways, LongSupplier verifiedBytes, long nowNs) {
+        this.verifiedBytes = verifiedBytes;
         this.spec = spec;
         this.raft = raft;
         this.gateways = gateways;
@@ -91,6 +99,8 @@ public final class FitnessMonitor {
                 leaderId != RaftNode.NO_NODE && chooser.isMuchSlower(peers[leaderId].serviceDelayNs(), meanDelayNs),
                 nowNs);
         if (raft.canPropose()) {
+            chooser.setLoadSurging(surge.addSample(verifiedBytes.getAsLong(), elapsedNs));
+            chooser.limitUnreachedEvidence(gateways.getLongestUnreachedNs(getMaxPeerShardCount()));
             compareWithPeers(new Fitness(hasLogSpace, gateways.getReachedCount(), delayNs, 0), elapsedNs);
         } else {
             chooser.clearEvidence();

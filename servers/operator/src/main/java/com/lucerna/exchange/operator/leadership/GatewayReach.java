@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.leadership;
 
 import com.lucerna.exchange.operator.link.LinkProbe;
+import com.lucerna.exchange.operator.link.ServingStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,14 +16,20 @@ public final class GatewayReach {
     /** Exceeds the spread of the times at which a gateway reconnects to the operators. */
     private static final long STABLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    private static final int CONGESTION_FACTOR = 10;
+
     /** One connection of a shard. */
     public final class Connection {
         private final LinkProbe probe = new LinkProbe();
         private long lastFrameNs;
         private long lastUnreachedNs;
+        private long lastReachedNs;
+        private long lastControlReplyNs;
 
         private Connection(long nowNs) {
             lastFrameNs = nowNs;
+            lastReachedNs = nowNs;
+            lastControlReplyNs = nowNs - maxSilenceNs;
             lastUnreachedNs = nowNs;
         }
 
@@ -34,6 +41,15 @@ public final class GatewayReach {
             probe.recordReply(probeId, clock.nanoTime());
         }
 
+        /** Returns whether no reply has arrived for a whole status interval although one is due. */
+        public boolean isProbeOverdue(long nowNs) {
+            return probe.getSilenceNs(nowNs) >= ServingStatus.INTERVAL_NS;
+        }
+
+        public void recordControlReply() {
+            lastControlReplyNs = clock.nanoTime();
+        }
+
         public void recordFrame() {
             lastFrameNs = sampleNs;
         }
@@ -43,7 +59,9 @@ public final class GatewayReach {
         }
 
         private boolean isReached(long nowNs) {
-            return probe.hasReply() ? probe.getSilenceNs(nowNs) < maxSilenceNs : nowNs - lastFrameNs < MAX_IDLE_NS;
+            // While the control link answers, the order link is only congested or awaits a retransmission.
+            long limitNs = nowNs - lastControlReplyNs < maxSilenceNs ? CONGESTION_FACTOR * maxSilenceNs : maxSilenceNs;
+            return probe.hasReply() ? probe.getSilenceNs(nowNs) < limitNs : nowNs - lastFrameNs < MAX_IDLE_NS;
         }
     }
 
@@ -75,6 +93,7 @@ public final class GatewayReach {
         stableCount = 0;
         for (Connection connection : connections) {
             if (connection.isReached(nowNs)) {
+                connection.lastReachedNs = nowNs;
                 delaysNs[reachedCount++] = connection.probe.hasReply() ? connection.probe.getDelayNs(nowNs) : 0;
                 stableCount += nowNs - connection.lastUnreachedNs >= STABLE_NS ? 1 : 0;
             } else {
@@ -82,6 +101,15 @@ public final class GatewayReach {
             }
         }
         Arrays.sort(delaysNs, 0, reachedCount);
+    }
+
+    /** Returns the longest time for which one shard has been unreached, which is unbounded if {@code expectedCount} are not connected. */
+    long getLongestUnreachedNs(int expectedCount) {
+        long longestNs = connections.size() < expectedCount ? Long.MAX_VALUE : 0;
+        for (Connection connection : connections) {
+            longestNs = Math.max(longestNs, sampleNs - connection.lastReachedNs);
+        }
+        return longestNs;
     }
 
     public int getConfiguredCount() {

@@ -19,12 +19,24 @@ final class SuccessorChooser {
     /** The same for a much shorter delay. */
     private long slowNs;
 
+    private long surgeAllowanceNs;
+
     SuccessorChooser(long electionTimeoutNs) {
         timeoutNs = electionTimeoutNs;
     }
 
     boolean isMuchSlower(long delayNs, long otherDelayNs) {
         return delayNs > 2 * otherDelayNs + timeoutNs / 5;
+    }
+
+    /** A surge of load would slow any leader, so it excuses a further delay of two timeouts. */
+    void setLoadSurging(boolean isSurging) {
+        surgeAllowanceNs = isSurging ? 2 * timeoutNs : 0;
+    }
+
+    /** Keeps the brief silences of different shards from adding up: none has lasted over {@code longestUnreachedNs}. */
+    void limitUnreachedEvidence(long longestUnreachedNs) {
+        unreachedNs = Math.min(unreachedNs, longestUnreachedNs);
     }
 
     void clearEvidence() {
@@ -36,8 +48,9 @@ final class SuccessorChooser {
     @Nullable
     Choice chooseSuccessor(Fitness own, Fitness[] peers, long elapsedNs) {
         int widerId = findBest(peers, peer -> reachesMore(peer, own));
-        Predicate<Fitness> isFaster = peer -> isMuchSlower(own.serviceDelayNs(), peer.serviceDelayNs())
-                && !isMuchSlower(peer.failedDelayNs(), peer.serviceDelayNs());
+        Predicate<Fitness> isFaster =
+                peer -> isMuchSlower(own.serviceDelayNs() - surgeAllowanceNs, peer.serviceDelayNs())
+                        && !isMuchSlower(peer.failedDelayNs(), peer.serviceDelayNs());
         int fasterId = findBest(peers, isFaster.and(peer -> peer.reachedShardCount() >= own.reachedShardCount()));
         unreachedNs = addEvidence(unreachedNs, widerId, elapsedNs);
         // Peers report a restarted gateway later than this operator counts it, which must not delay the evidence.

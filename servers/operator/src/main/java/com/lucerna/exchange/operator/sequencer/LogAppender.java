@@ -39,6 +39,7 @@ public final class LogAppender {
     private long lastAppendedTerm = NO_TERM;
     private long lastAppendedIndex;
     private long outstandingBytes;
+    private long doneBytes;
     private long lastProgressNs;
 
     public LogAppender(OperatorSpec spec, RaftNode raft, Replica replica, Metrics metrics) {
@@ -75,7 +76,9 @@ public final class LogAppender {
         }
         while (!outstanding.isEmpty() && outstanding.peekLong() <= doneIndex) {
             outstanding.pollLong();
-            outstandingBytes -= outstanding.pollLong();
+            long length = outstanding.pollLong();
+            outstandingBytes -= length;
+            doneBytes += length;
             verificationNs.recordValue(nowNs - outstanding.pollLong());
         }
     }
@@ -134,6 +137,11 @@ public final class LogAppender {
 
     public int getOutstandingCount() {
         return outstanding.size() / 3;
+    }
+
+    /** Returns the total size of the appended entries that are done. */
+    public long getDoneBytes() {
+        return doneBytes;
     }
 
     public long getOutstandingBytes() {

@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
+import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
@@ -37,6 +38,10 @@ import org.slf4j.LoggerFactory;
 /** The links of the gateway shards, which carry inputs, reads and witness reports, and of the administrator. */
 public final class OrderPort extends FrameListener {
     private static final Logger LOG = LoggerFactory.getLogger(OrderPort.class);
+    private static final long IDLE_CONTROL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A control link is not timed, so its probes need no ids of their own. */
+    private static final long CONTROL_PROBE_ID = 1;
 
     private final OperatorSpec spec;
     private final RaftNode raft;
@@ -111,6 +116,7 @@ public final class OrderPort extends FrameListener {
             // The time in which this operator did not read does not count as the silence of a shard.
             shard.isHeard |= hasPaused || isReadingPaused || isNewLeader || !sequencer.isAccepting();
             checkShard(shard, nowNs);
+            sendControlStatusIfDue(shard, nowNs);
             sendStatusWithProbe(shard);
         }
     }
@@ -126,11 +132,22 @@ public final class OrderPort extends FrameListener {
             LOG.warn("Disconnecting the sessions of the silent gateway shardId={}", shard.id);
             shard.isLossLogged = true;
             shard.closeLink();
+            shard.closeControlLink();
             sequencer.offerShardLoss(shard.id);
         }
         if (shard.link != null && shard.link.getQueuedBytes() > spec.settings().maxLinkQueueBytes()) {
             LOG.warn("Closing the link of gateway shardId={}, which does not read its outputs", shard.id);
             shard.closeLink();
+        }
+    }
+
+    private void sendControlStatusIfDue(Shard shard, long nowNs) {
+        boolean isDue = shard.reach == null
+                || shard.reach.isProbeOverdue(nowNs)
+                || nowNs - shard.lastControlStatusNs >= IDLE_CONTROL_INTERVAL_NS;
+        if (shard.controlLink != null && isDue) {
+            shard.lastControlStatusNs = nowNs;
+            sendStatus(shard.controlLink, shard.reach == null ? 0 : CONTROL_PROBE_ID);
         }
     }
 
@@ -215,6 +232,8 @@ public final class OrderPort extends FrameListener {
         if (link.getAttachment() instanceof Shard shard) {
             if (link.equals(shard.link)) {
                 handleShardFrame(shard, link, frame);
+            } else if (link.equals(shard.controlLink)) {
+                handleControlFrame(shard, frame);
             }
         } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
                 && frame.getTemplateId() == AbortRequestDecoder.TEMPLATE_ID) {
@@ -223,18 +242,29 @@ public final class OrderPort extends FrameListener {
             link.flush();
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
-            attachShard(link, frame.decode(helloDecoder).shardId());
+            attachShard(link, getOwnShard(link, frame.decode(helloDecoder).shardId()));
+        } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
+                && frame.getTemplateId() == ControlHelloDecoder.TEMPLATE_ID) {
+            Shard shard =
+                    getOwnShard(link, frame.decode(new ControlHelloDecoder()).shardId());
+            shard.closeControlLink();
+            shard.controlLink = link;
+            link.setAttachment(shard);
         } else {
             throw frame.createUnexpectedError();
         }
     }
 
-    private void attachShard(Link link, int shardId) {
+    private Shard getOwnShard(Link link, int shardId) {
         Shard shard = findShard(shardId);
         if (shard == null
                 || shardId / Limits.MAX_SHARDS_PER_GATEWAY != link.getPeer().id()) {
             throw new MalformedFrameException("shardId=" + shardId + " is not configured for this gateway");
         }
+        return shard;
+    }
+
+    private void attachShard(Link link, Shard shard) {
         shard.closeLink();
         shard.link = link;
         shard.reach = gateways.openConnection();
@@ -242,6 +272,15 @@ public final class OrderPort extends FrameListener {
         link.setAttachment(shard);
         link.setReadEnabled(!isReadingPaused);
         sendStatusWithProbe(shard);
+    }
+
+    private static void handleControlFrame(Shard shard, Frame frame) {
+        if (frame.getTemplateId() != ProbeReplyDecoder.TEMPLATE_ID) {
+            throw frame.createUnexpectedError();
+        }
+        if (shard.reach != null) {
+            shard.reach.recordControlReply();
+        }
     }
 
     private void handleShardFrame(Shard shard, Link link, Frame frame) {
@@ -282,6 +321,8 @@ public final class OrderPort extends FrameListener {
         if (link.getAttachment() instanceof Shard shard && link.equals(shard.link)) {
             LOG.info("Gateway shardId={} disconnected: {}", shard.id, reason);
             shard.closeLink();
+        } else if (link.getAttachment() instanceof Shard shard && link.equals(shard.controlLink)) {
+            shard.closeControlLink();
         }
     }
 }

@@ -14,6 +14,12 @@ final class Shard {
     @Nullable
     Link link;
 
+    /** Carries only the status and its probes. It outlives a reconnect of {@link #link}. */
+    @Nullable
+    Link controlLink;
+
+    long lastControlStatusNs;
+
     GatewayReach.@Nullable Connection reach;
 
     /** Set by each frame, and cleared by the periodic check for silence. */
@@ -24,6 +30,13 @@ final class Shard {
 
     Shard(int id) {
         this.id = id;
+    }
+
+    void closeControlLink() {
+        if (controlLink != null) {
+            controlLink.close();
+            controlLink = null;
+        }
     }
 
     void closeLink() {

@@ -46,6 +46,24 @@ class SuccessorChooserTest {
         assertThat(choiceMs).as(name).isEqualTo(expectedMs);
     }
 
+    @ParameterizedTest(name = "megabytesPerSecond={0} delayMs={1}")
+    @CsvSource({"24, 58, false", "24, 400, true", "8, 58, true", "3, 58, true"})
+    void surgeFromEightMegabytesPerSecondExcusesAModerateDelay(
+            int megabytesPerSecond, int delayMs, boolean isHandoverExpected) {
+        var surge = new SurgeDetector();
+        Fitness[] peers = {new Fitness(true, 8, 9 * MS, 0)};
+        long verifiedBytes = 0;
+        boolean hasHandedOver = false;
+        for (int timeMs = -120_000; timeMs < 30_000; timeMs += 10) {
+            verifiedBytes += 10_000L * (timeMs < 0 ? 8 : megabytesPerSecond);
+            chooser.setLoadSurging(surge.addSample(verifiedBytes, 10 * MS));
+            hasHandedOver |=
+                    chooser.chooseSuccessor(new Fitness(true, 8, (timeMs < 0 ? 9 : delayMs) * MS, 0), peers, 10 * MS)
+                            != null;
+        }
+        assertThat(hasHandedOver).isEqualTo(isHandoverExpected);
+    }
+
     @Test
     void oneLongPauseKeepsTheLeader() {
         Fitness[] peers = {new Fitness(true, 8, MS, 0)};

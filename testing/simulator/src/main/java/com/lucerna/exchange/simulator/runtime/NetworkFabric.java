@@ -68,6 +68,17 @@ public final class NetworkFabric {
         }
     }
 
+    /** Holds the segments of each connection from {@code source} to {@code target} that has sent {@code minSentBytes}. */
+    public void stallBusyConnections(Host source, Host target, long minSentBytes, long durationMs) {
+        for (SimulatedLink link : links) {
+            if (link.getLocalHost().equals(source)
+                    && target.equals(link.getRemoteHost())
+                    && link.getSentBytes() >= minSentBytes) {
+                link.stallForMs(durationMs);
+            }
+        }
+    }
+
     public boolean isReachable(Host source, Host target) {
         return target.isPowered() && (blockCounts.isEmpty() || !blockCounts.containsKey(new Route(source, target)));
     }

@@ -51,6 +51,8 @@ final class SimulatedLink implements Link {
     private boolean isClosed;
     private boolean isReady;
     private boolean isReadEnabled = true;
+    private long sentBytes;
+    private long stallEndMs;
 
     SimulatedLink(SimulatedNetwork network, LinkListener listener, int maxSendBytes) {
         this.network = network;
@@ -71,6 +73,14 @@ final class SimulatedLink implements Link {
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    long getSentBytes() {
+        return sentBytes;
+    }
+
+    void stallForMs(long durationMs) {
+        stallEndMs = scheduler.getNowMs() + durationMs;
     }
 
     void startConnecting(InetSocketAddress address, LinkKind kind) {
@@ -124,6 +134,7 @@ final class SimulatedLink implements Link {
             buffer.getBytes(offset, frame);
             unflushed.add(frame);
             unflushedBytes += length;
+            sentBytes += length;
             fabric.reportFrame(getLocalHost(), requireNonNull(remote).getLocalHost(), buffer, offset, length);
         }
     }
@@ -187,7 +198,9 @@ final class SimulatedLink implements Link {
             return;
         }
         boolean isResetBlocked = target.isClosed && !fabric.isReachable(target.getLocalHost(), getLocalHost());
-        if (!fabric.isReachable(getLocalHost(), target.getLocalHost()) || isResetBlocked) {
+        if (!fabric.isReachable(getLocalHost(), target.getLocalHost())
+                || isResetBlocked
+                || scheduler.getNowMs() < stallEndMs) {
             if (scheduler.getNowMs() - segment.sentMs() > USER_TIMEOUT_MS) {
                 fail("the connection timed out");
             } else {

@@ -17,9 +17,11 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.simulator.check.Checks;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -56,6 +58,7 @@ final class CheckedSession implements SessionListener {
     private final TreeMap<Long, Request> requests = new TreeMap<>();
     private final Map<Long, Read> reads = new HashMap<>();
     private final ArrayDeque<Read> refusedReads = new ArrayDeque<>();
+    private final Set<Refusal> refusalReasons = EnumSet.noneOf(Refusal.class);
     private long refusedCount;
     private long unknownCount;
 
@@ -112,6 +115,10 @@ final class CheckedSession implements SessionListener {
         return requests.size();
     }
 
+    Set<Refusal> getRefusalReasons() {
+        return refusalReasons;
+    }
+
     long getRefusedCount() {
         return refusedCount;
     }
@@ -153,6 +160,7 @@ final class CheckedSession implements SessionListener {
     @Override
     public void onRefused(long sequence, Refusal refusal, int retryAfterMs) {
         refusedCount++;
+        refusalReasons.add(refusal);
         checks.history.recordRefusal();
         if (requests.remove(sequence) == null) {
             report(Promise.P10, "sequence=" + sequence + " got refusal=" + refusal + " after its final outcome");

@@ -12,6 +12,7 @@ import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OrderBookReplica;
 import com.lucerna.exchange.client.Queries;
+import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionListener;
@@ -309,6 +310,13 @@ public final class Workload {
 
     public long getRefusedCount() {
         return listSessions().mapToLong(CheckedSession::getRefusedCount).sum();
+    }
+
+    public List<Refusal> listRefusalReasons() {
+        return listSessions()
+                .flatMap(session -> session.getRefusalReasons().stream())
+                .distinct()
+                .toList();
     }
 
     public long getUnknownCount() {

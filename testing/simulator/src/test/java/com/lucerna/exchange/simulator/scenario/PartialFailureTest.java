@@ -6,9 +6,11 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
@@ -69,15 +71,48 @@ class PartialFailureTest {
                     simulation.getActiveCluster().listHosts(),
                     List.of(simulation.listGatewayHosts().get(gatewayIndex)));
 
-            simulation.runForMs(1_000);
-            long failureCount = simulation.workload.getRefusedCount() + simulation.workload.getUnknownCount();
-            simulation.runForMs(3_000);
+            simulation.runForMs(4_000);
 
             assertThat(simulation.workload.getRefusedCount() + simulation.workload.getUnknownCount())
-                    .isPositive()
-                    .isEqualTo(failureCount);
+                    .isZero();
             repair.run();
         });
+    }
+
+    @Test
+    void congestedOrderLinkIsOverloadAndKeepsTheLeader() {
+        assertPasses(3, 20_000, simulation -> {
+            Host leaderHost = startTrading(simulation).getHost();
+            long term = getTerm(simulation);
+            simulation
+                    .environment
+                    .fabric()
+                    .stallBusyConnections(
+                            leaderHost, simulation.listGatewayHosts().getFirst(), 1_000, 1_300);
+            simulation.runForMs(3_000);
+
+            assertThat(simulation.workload.listRefusalReasons()).containsExactly(Refusal.OVERLOADED);
+            assertThat(getTerm(simulation)).isEqualTo(term);
+        });
+    }
+
+    @Test
+    void briefSilencesOfDifferentGatewaysKeepTheLeader() {
+        RunResult result = assertPasses(
+                new Shape(3, List.of(1, 1, 1, 1, 1), 20_000, 100_000, 300_000, 16 << 20, 20), simulation -> {
+                    List<Host> leaderHosts = List.of(startTrading(simulation).getHost());
+                    long term = getTerm(simulation);
+                    for (int round = 0; round < 30; round++) {
+                        Runnable repair = simulation.injector.partitionHosts(
+                                leaderHosts,
+                                List.of(simulation.listGatewayHosts().get(round % 5)));
+                        simulation.environment.scheduler().scheduleAfterMs(330, repair);
+                        simulation.runForMs(200);
+                    }
+
+                    assertThat(getTerm(simulation)).isEqualTo(term);
+                });
+        assertThat(result.refusedCount()).isZero();
     }
 
     @Test

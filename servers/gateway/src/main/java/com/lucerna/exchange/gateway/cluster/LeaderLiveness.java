@@ -1,0 +1,60 @@
+package com.lucerna.exchange.gateway.cluster;
+
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks when a shard last heard an elected leader, whether or not that one takes inputs. Its control link carries no data,
+ * so a congested order link does not look like a lost majority.
+ */
+final class LeaderLiveness implements OperatorLink.Handler {
+    private final NanoClock clock;
+    private @Nullable OperatorLink controlLink;
+    private long lastContactNs;
+
+    LeaderLiveness(NanoClock clock) {
+        this.clock = clock;
+        lastContactNs = clock.nanoTime();
+    }
+
+    /** Moves the control link to the operator of {@code orderLink}. */
+    void followLeader(OperatorLink orderLink) {
+        if (controlLink != null) {
+            controlLink.disconnect("a new leader has reported");
+        }
+        controlLink = orderLink.createControlLink(this);
+    }
+
+    void pollTimers(long nowNs) {
+        if (controlLink != null) {
+            controlLink.pollTimers(nowNs);
+        }
+    }
+
+    void recordContact() {
+        lastContactNs = clock.nanoTime();
+    }
+
+    void excludeOwnStall(long stallNs) {
+        lastContactNs += stallNs;
+    }
+
+    long getSilenceNs() {
+        return clock.nanoTime() - lastContactNs;
+    }
+
+    @Override
+    public void onOpen(OperatorLink source) {}
+
+    @Override
+    public void onMessage(OperatorLink source, int templateId, DirectBuffer buffer, int offset) {
+        if (source.isElected() || source.getRole() == OperatorRole.LEADER) {
+            recordContact();
+        }
+    }
+
+    @Override
+    public void onClose(OperatorLink source) {}
+}
