@@ -47,18 +47,21 @@ function openSocket(path) {
   };
 }
 
+async function createFundedAccount() {
+  const created = await deployment.createAccount("read,trade");
+  await deployment.run("wallet", "--account", created.account, "--fund", 10_000);
+  await deployment.run("deposit", "--account", created.account, "--amount", 10_000);
+  return created;
+}
+
 before(async () => {
   await deployment.run("cluster", "up");
   const steps = ["--tick=0.01", "--lot=0.001"];
   await deployment.run("admin", "set-market", symbol, ...steps, "index_timeout_ms=0", "max_basis_ppm=0");
   oracle = await deployment.createAccount("read,oracle");
   await setPrice(100);
-  makerAccount = await deployment.createAccount("read,trade");
-  takerAccount = await deployment.createAccount("read,trade");
-  for (const { account } of [makerAccount, takerAccount]) {
-    await deployment.run("wallet", "--account", account, "--fund", 10_000);
-    await deployment.run("deposit", "--account", account, "--amount", 10_000);
-  }
+  makerAccount = await createFundedAccount();
+  takerAccount = await createFundedAccount();
   const ports = deployment.listWebPorts();
   [maker, makerElsewhere] = ports.map((port) => createClient(makerAccount, port));
   [taker, takerElsewhere] = ports.map((port) => createClient(takerAccount, port));
@@ -274,4 +277,29 @@ test("executes an order once that is retried after 12 s without a majority (P2)"
     );
   }
   assert.deepEqual([orderIds.size, await readPosition(taker)], [1, 1.3]);
+});
+
+test("describes an order whose fills began before the session alike at every gateway", async () => {
+  const account = await createFundedAccount();
+  const clients = deployment.listWebPorts().map((port) => createClient(account, port));
+  // The engine forgets an order without a client order id as soon as it closes.
+  const placeOrder = () => deployment.run("order", "place", symbol, "sell", 2, 100, "--key", account.key);
+  await waitUntil("the deposit covers the order", () => placeOrder().catch((error) => assert.equal(error.code, 3)));
+  const firstFill = await placeMarket(taker, "BUY", 1);
+  await waitForService(clients[0]);
+  const stream = openSocket("/ws");
+  await stream.opened;
+  const { listenKey } = await clients[0].callRest("startUserDataStream");
+  stream.socket.send(JSON.stringify({ id: 1, method: "SUBSCRIBE", params: [listenKey] }));
+  await waitForEvent(stream.messages, ({ id }) => id === 1);
+  const lastFill = await placeMarket(taker, "BUY", 1);
+  const event = (await waitForEvent(stream.messages, ({ o }) => o?.X === "FILLED")).o;
+  for (const client of clients) {
+    await waitForService(client);
+    const order = await client.callRest("queryOrder", { symbol, orderId: event.i });
+    assert.deepEqual(pickFields(order, "status avgPrice cumQuote"), ["FILLED", "100", "200.000000"]);
+    assert.equal(order.updateTime, lastFill.updateTime);
+    assert.ok(order.time > 0 && order.time <= firstFill.updateTime, `time=${order.time}`);
+  }
+  assert.equal(event.ap, "100");
 });

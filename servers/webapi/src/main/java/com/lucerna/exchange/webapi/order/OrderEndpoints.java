@@ -219,12 +219,20 @@ public final class OrderEndpoints {
             WebAccount account, long orderId, String clientOrderId, Predicate<OrderState> filter) {
         return account.session
                 .readOrder(orderId, clientOrderId)
-                .thenApply(known -> known.or(() -> account.stream.findClosedOrder(orderId, clientOrderId)))
-                .thenCompose(known -> known.isPresent()
-                        ? completedFuture(known)
-                        : HistoryWindow.findClosedOrder(account.session, orderId, clientOrderId))
+                .thenCompose(known ->
+                        known.isPresent() ? completedFuture(known) : findClosedOrder(account, orderId, clientOrderId))
                 .thenApply(known -> known.filter(filter)
                         .orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist.")));
+    }
+
+    /** Reads the archive. If that fails, the order's last event stands in, although it has no creation time. */
+    private static CompletableFuture<Optional<OrderState>> findClosedOrder(
+            WebAccount account, long orderId, String clientOrderId) {
+        return HistoryWindow.findClosedOrder(account.session, orderId, clientOrderId)
+                .exceptionallyCompose(failure -> {
+                    Optional<OrderState> cached = account.stream.findClosedOrder(orderId, clientOrderId);
+                    return cached.isPresent() ? completedFuture(cached) : CompletableFuture.failedFuture(failure);
+                });
     }
 
     private JsonNode formatOrder(OrderState order) {
