@@ -8,10 +8,13 @@ import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.loadgen.result.Histograms;
 import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -37,6 +40,10 @@ import org.HdrHistogram.Histogram;
 public final class CallTimer {
     private static final int MAX_CALL_COUNT = 200;
     private static final int DEPTH_LEVEL_COUNT = 1_000;
+    /** The timed orders are priced between the best bid and ask, so they leave the book unchanged. */
+    private static final String REST_ORDER_PARAMETERS =
+            "&side=BUY&type=LIMIT&timeInForce=IOC&quantity=0.001&price=10000&newClientOrderId=call-";
+
     private static final String ROW_FORMAT = "%-9s %-14s %6s %12s %12s";
 
     private final CallsExchange exchange;
@@ -59,6 +66,11 @@ public final class CallTimer {
         timeRegistryCalls();
         String key = "--key=" + TRADER_ID;
         String account = "--account=" + exchange.getLastAccountId();
+        timeCall(
+                "CLI",
+                "order",
+                _ -> exchange.runCommand(
+                        "order", "place", SYMBOL, "buy", "0.001", "10000", "--time-in-force=ioc", key));
         timeCall("CLI", "account", _ -> exchange.runCommand("account", key));
         timeCall("CLI", "open orders", _ -> exchange.runCommand("order", "list", key));
         timeCall("CLI", "depth", _ -> exchange.runCommand("book", SYMBOL, "--levels=" + DEPTH_LEVEL_COUNT, key));
@@ -72,6 +84,10 @@ public final class CallTimer {
                 "login",
                 _ -> DeploymentClients.connectClient(deployment, TRADER_ID, 0).close());
         try (ExchangeClient client = DeploymentClients.connectClient(deployment, TRADER_ID, 0)) {
+            OrderRequest order = new OrderRequest()
+                    .setLimit(MARKET_ID, Side.BUY, CallsExchange.PRICE_TICKS, 1)
+                    .setTimeInForce(TimeInForce.IOC);
+            timeCall("SDK", "order", _ -> CallsExchange.checkResult(client.placeOrder(order)));
             timeCall("SDK", "account", _ -> client.getAccount());
             timeCall(
                     "SDK",
@@ -109,30 +125,33 @@ public final class CallTimer {
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .sslContext(tls.context())
                 .build()) {
-            timeCall("REST", "account", _ -> sendRequest(client, key, "v3/account"));
-            if (requestStatus(client, key, "v1/openOrders") == HttpURLConnection.HTTP_BAD_REQUEST) {
+            timeCall("REST", "order", index -> sendRequest(client, key, "v1/order", REST_ORDER_PARAMETERS + index));
+            timeCall("REST", "account", _ -> sendRequest(client, key, "v3/account", ""));
+            if (requestStatus(client, key, "v1/openOrders", "") == HttpURLConnection.HTTP_BAD_REQUEST) {
                 printer.accept(ROW_FORMAT.formatted("REST", "open orders", 0, "too many", ""));
             } else {
-                timeCall("REST", "open orders", _ -> sendRequest(client, key, "v1/openOrders"));
+                timeCall("REST", "open orders", _ -> sendRequest(client, key, "v1/openOrders", ""));
             }
-            timeCall("REST", "depth", _ -> sendRequest(client, key, "v1/depth"));
+            timeCall("REST", "depth", _ -> sendRequest(client, key, "v1/depth", ""));
         }
     }
 
-    private void sendRequest(HttpClient client, ApiKey key, String path) {
-        int status = requestStatus(client, key, path);
+    private void sendRequest(HttpClient client, ApiKey key, String path, String orderParameters) {
+        int status = requestStatus(client, key, path, orderParameters);
         if (status != HttpURLConnection.HTTP_OK) {
             throw new UserInputException("path=" + path + " was answered with status=" + status);
         }
     }
 
-    private int requestStatus(HttpClient client, ApiKey key, String path) {
+    /** Sends a GET if {@code orderParameters} is empty, and otherwise a POST. */
+    private int requestStatus(HttpClient client, ApiKey key, String path, String orderParameters) {
         var gateway = deployment.exchange().getGateway(0);
-        String query = "symbol=" + SYMBOL + "&timestamp=" + System.currentTimeMillis();
+        String query = "symbol=" + SYMBOL + orderParameters + "&timestamp=" + System.currentTimeMillis();
         URI uri = URI.create("https://" + gateway.host() + ":" + gateway.webPort() + "/fapi/" + path + "?" + query
                 + "&signature=" + HexFormat.of().formatHex(key.sign(query.getBytes(StandardCharsets.US_ASCII))));
         return client.sendAsync(
                         HttpRequest.newBuilder(uri)
+                                .method(orderParameters.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.noBody())
                                 .header("X-MBX-APIKEY", key.computeWebKey())
                                 .build(),
                         HttpResponse.BodyHandlers.discarding())

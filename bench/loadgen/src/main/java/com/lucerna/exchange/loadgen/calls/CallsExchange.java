@@ -41,7 +41,7 @@ public final class CallsExchange {
     /** The trader's account and key. Those of the withdrawing accounts follow. */
     static final int TRADER_ID = 2;
 
-    private static final long PRICE_TICKS = 1_000_000;
+    static final long PRICE_TICKS = 1_000_000;
     private static final int LEVEL_COUNT_PER_SIDE = 10_000;
     private static final long TRADER_DEPOSIT = 1L << 50;
     private static final int MAX_CONCURRENT_FRAMES = 32;
@@ -118,7 +118,7 @@ public final class CallsExchange {
 
     private void createAccounts(ExchangeClient administrator) {
         var commands = new AdminCommands()
-                .setAccount(TRADER_ID, orderCount, Integer.MAX_VALUE / 1_000)
+                .setAccount(TRADER_ID, orderCount + 1, Integer.MAX_VALUE / 1_000)
                 .issueKey(TRADER_ID, TRADER_ID, Set.of(Scope.READ, Scope.TRADE, Scope.ORACLE));
         for (int id = TRADER_ID + 1; id <= getLastAccountId(); id++) {
             if (commands.setAccount(id, 0, 0)
@@ -185,7 +185,7 @@ public final class CallsExchange {
                 .thenAccept(CallsExchange::checkResult);
     }
 
-    private static void checkResult(CommandResult result) {
+    static void checkResult(CommandResult result) {
         if (!result.isOk()) {
             throw new UserInputException("the set-up was rejected with code=" + result.code());
         }

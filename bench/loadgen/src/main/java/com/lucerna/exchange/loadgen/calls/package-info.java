@@ -1,4 +1,4 @@
-/** Times single reads, proofs and claims through each interface. */
+/** Times single orders, reads, proofs and claims through each interface. */
 @NullMarked
 package com.lucerna.exchange.loadgen.calls;
 

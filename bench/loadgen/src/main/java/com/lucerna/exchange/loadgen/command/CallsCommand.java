@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
 /** Times single calls against a new cluster. */
 @Command(
         name = "calls",
-        description = "Time reads, book snapshots, proofs and claims through the SDK, REST and this command line.")
+        description =
+                "Time orders, reads, book snapshots, proofs and claims through the SDK, REST and this command line.")
 final class CallsCommand implements Callable<Integer> {
     private static final long EPOCH_LENGTH_MS = 3_600_000;
 

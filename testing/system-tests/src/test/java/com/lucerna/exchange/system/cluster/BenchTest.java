@@ -48,6 +48,7 @@ final class BenchTest {
 
         assertThat(output.toString())
                 .containsPattern("SDK +book snapshot +1 ")
+                .containsPattern("(?s)SDK +order +1 .*REST +order +1 .*CLI +order +1 ")
                 .containsPattern("REST +open orders +1 ")
                 .containsPattern("CLI +claim +1 ");
     }
