@@ -32,6 +32,18 @@ class DurableFilesTest {
         writer.join();
     }
 
+    /** Unlike the concurrent reader above, this finds a write in place under any thread schedule. */
+    @Test
+    void openFileKeepsItsContentThroughAWrite(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("lucerna.toml");
+        TomlFiles.write(file, new Document("old"));
+        byte[] oldContent = Files.readAllBytes(file);
+        try (var input = Files.newInputStream(file)) {
+            TomlFiles.write(file, new Document("new"));
+            assertThat(input).hasBinaryContent(oldContent);
+        }
+    }
+
     @Test
     void createFileKeepsAnExistingKeyAndLeavesNoTemporaryFile(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("keys/node/signing.key");

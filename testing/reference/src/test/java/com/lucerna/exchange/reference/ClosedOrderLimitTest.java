@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -72,25 +73,61 @@ final class ClosedOrderLimitTest {
         }
     }
 
+    @Test
+    void massCancelOfAnotherAccountDoesNotEndTheRetention() {
+        int otherAccountId = ACCOUNT_ID + 1;
+        var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        try (var driver = new ExchangeDriver(executor)) {
+            openMarket(driver);
+            driver.createTrader(otherAccountId, 100_000_000_000_000L);
+            driver.administerExchange(Commands.encodeSetAccount(otherAccountId, MAX_CLOSED_ORDERS, 0));
+            placeOrders(driver, otherAccountId, TimeInForce.GTC, 0, MAX_CLOSED_ORDERS);
+            assertThat(driver.queryAccount(otherAccountId).openOrderCount()).isEqualTo(MAX_CLOSED_ORDERS);
+            assertThat(driver.sendCommand(ACCOUNT_ID, encodeImmediateOrder(0)).code())
+                    .isEqualTo(ResultCode.OK);
+
+            driver.sendCommand(otherAccountId, Commands.encodeMassCancel(0, SideFilter.BOTH));
+            while (executor.hasPendingWork()) {
+                driver.executeInputs();
+                driver.takeOutputs();
+            }
+
+            assertThat(driver.queryAccount(otherAccountId).openOrderCount()).isZero();
+            assertThat(driver.sendCommand(ACCOUNT_ID, encodeImmediateOrder(0)).code())
+                    .isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+        }
+    }
+
     private static void openMarket(ExchangeDriver driver) {
         driver.createTrader(ACCOUNT_ID, 1_000_000_000);
-        driver.administerExchange(new MarketParameters(1).encodeCommand());
+        var parameters = new MarketParameters(1);
+        parameters.maxPositionLots = 2 * MAX_CLOSED_ORDERS;
+        driver.administerExchange(parameters.encodeCommand());
         driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 10_000L)));
     }
 
     private static void placeOrders(ExchangeDriver driver, int firstNumber, int endNumber) {
+        placeOrders(driver, ACCOUNT_ID, TimeInForce.IOC, firstNumber, endNumber);
+    }
+
+    private static void placeOrders(
+            ExchangeDriver driver, int accountId, TimeInForce timeInForce, int firstNumber, int endNumber) {
         for (int number = firstNumber; number < endNumber; number += Limits.MAX_COMMANDS_PER_FRAME) {
             List<EncodedMessage> frame = IntStream.range(number, number + Limits.MAX_COMMANDS_PER_FRAME)
-                    .mapToObj(ClosedOrderLimitTest::encodeImmediateOrder)
+                    .mapToObj(index -> encodeOrder(index, timeInForce))
                     .toList();
-            driver.executeInputs(driver.encodeNextRequests(ACCOUNT_ID, frame));
+            driver.executeInputs(driver.encodeNextRequests(accountId, frame));
             driver.takeOutputs();
         }
     }
 
     private static EncodedMessage encodeImmediateOrder(int number) {
+        return encodeOrder(number, TimeInForce.IOC);
+    }
+
+    private static EncodedMessage encodeOrder(int number, TimeInForce timeInForce) {
         var order = new OrderRequest(1, Side.BUY, 1, 10_000);
-        order.timeInForce = TimeInForce.IOC;
+        order.timeInForce = timeInForce;
         order.clientOrderId = "c" + number;
         return order.encodeCommand();
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,18 +42,20 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         assertThat(getCash(B)).isEqualTo(convertToCash(16_100));
     }
 
-    @Test
-    void liquidationIntoAColludersBidDoesNotDrainTheFund() {
-        parameters.tiers = List.of(new MarketParameters.Tier(0, 20_000));
+    @ParameterizedTest
+    @CsvSource({"20000, 10000, 2500, 1000", "40000, 5000, 3333, 10000"})
+    void liquidationIntoAColludersBidDoesNotDrainTheFund(
+            int initialMarginPpm, long positionLots, long soldLots, int fundingRatePpb) {
+        parameters.tiers = List.of(new MarketParameters.Tier(0, initialMarginPpm));
         applyParameters();
         driver.depositCash(FUND, convertToCash(100_000));
         createTrader(A, 20_000);
         createTrader(B, 22_000);
-        executeTrade(A, B, 10_000, 100);
-        placeOrder(B, Side.BUY, 10_000, 95);
-        // This leaves exactly the maintenance margin, and a tiny funding payment then starts the liquidation.
-        assertThat(placeOrder(A, Side.SELL, 2500, 95).filledLots()).isEqualTo(2500);
-        driver.administerExchange(Commands.encodeSettleFunding(1, 1000));
+        executeTrade(A, B, positionLots, 100);
+        placeOrder(B, Side.BUY, positionLots, 95);
+        // This leaves only the maintenance margin, and a tiny funding payment then starts the liquidation.
+        assertThat(placeOrder(A, Side.SELL, soldLots, 95).filledLots()).isEqualTo(soldLots);
+        driver.administerExchange(Commands.encodeSettleFunding(1, fundingRatePpb));
         driver.drainPendingWork();
         assertThat(getPositionLots(A)).isZero();
         assertThat(getCash(A) + getCash(B)).isEqualTo(convertToCash(42_000));

@@ -22,7 +22,7 @@ import org.agrona.CloseHelper;
 
 /** A {@link TestExchange} with short epochs and small log segments, and two traders who trade with each other. */
 final class TradingExchange implements AutoCloseable {
-    private static final long EPOCH_LENGTH_MS = 1000;
+    static final long EPOCH_LENGTH_MS = 1000;
     private static final String SETTINGS = """
             [log]
             segment_bytes = 131072
