@@ -14,10 +14,23 @@ import org.jspecify.annotations.Nullable;
 record MessageLayout(int templateId, int schemaId, int versionMask, Block block) {
     private static final @Nullable MessageLayout[] LAYOUTS_BY_TEMPLATE_ID = new MessageLayout[1 << Byte.SIZE];
 
+    /** The latest header of each template that has only fixed-length fields, and otherwise a value that no header has. */
+    private static final long[] FIXED_HEADERS_BY_TEMPLATE_ID = new long[1 << Byte.SIZE];
+
     static {
+        Arrays.fill(FIXED_HEADERS_BY_TEMPLATE_ID, Long.MAX_VALUE);
         for (MessageLayout layout : SchemaLayouts.createLayouts()) {
             LAYOUTS_BY_TEMPLATE_ID[layout.templateId] = layout;
+            if (layout.block.parts.length == 0) {
+                FIXED_HEADERS_BY_TEMPLATE_ID[layout.templateId] = layout.packHeader(MessageVersions.LATEST);
+            }
         }
+    }
+
+    /** Returns whether {@code header} is the latest one of a fixed-length template, whose fields fit in {@code length}. */
+    static boolean isCompleteFixedMessage(int header, int length) {
+        return FIXED_HEADERS_BY_TEMPLATE_ID[header >>> Byte.SIZE & 0xFF] == header
+                && length >= Messages.HEADER_BYTES + (header & 0xFF);
     }
 
     static @Nullable MessageLayout findLayout(int templateId) {

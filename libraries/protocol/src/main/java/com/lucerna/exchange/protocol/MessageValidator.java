@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.MessageLayout.Block;
 import com.lucerna.exchange.protocol.MessageLayout.CodeField;
 import com.lucerna.exchange.protocol.MessageLayout.Content;
 import com.lucerna.exchange.protocol.MessageLayout.Part;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,15 @@ public final class MessageValidator {
         if (endOffset - offset < Messages.HEADER_BYTES) {
             return BAD_LENGTH;
         }
+        // Results and events, which are nearly all frames, need only this comparison.
+        return !isExact
+                        && MessageLayout.isCompleteFixedMessage(
+                                buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN), endOffset - offset)
+                ? endOffset
+                : skipFields(buffer, offset, endOffset);
+    }
+
+    private int skipFields(DirectBuffer buffer, int offset, int endOffset) {
         MessageLayout layout = MessageLayout.findLayout(Messages.getTemplateId(buffer, offset));
         if (layout == null) {
             return endOffset;

@@ -1,5 +1,7 @@
 package com.lucerna.exchange.gateway;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.gateway.feed.FeedRelay;
@@ -14,9 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's feed sources, which are an operator and, for the public feeds, another gateway, and its own relay. */
 final class ShardFeeds {
+    /**
+     * Bounds the writes to one subscriber. An operator sends about once a millisecond, so its events normally pass each
+     * gateway without waiting (journal/market-data-tier.md).
+     */
+    private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(500);
+
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;
     private final FeedRelay relay;
+    private long nextPublishNs;
 
     ShardFeeds(
             Gateway gateway,
@@ -31,6 +40,7 @@ final class ShardFeeds {
                         context.network(),
                         gateway.deriveKeys(Limits.OBSERVER_KEY_ID).findFirst().orElseThrow()),
                 context.clock());
+        nextPublishNs = context.clock().nanoTime();
         var dispatcher = new ReplyDispatcher(listener);
         operatorFeeds = new Feeds(context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher);
         relayedFeeds = gateway.getRelays().isEmpty()
@@ -57,6 +67,17 @@ final class ShardFeeds {
     /** Returns the source of market streams, fills and conflated depth. */
     Feeds getPublicFeeds() {
         return relayedFeeds == null ? operatorFeeds : relayedFeeds;
+    }
+
+    void publishEvents(long nowNs) {
+        if (nowNs - nextPublishNs < 0) {
+            return;
+        }
+        boolean hasRelayedEvents = relayedFeeds != null && relayedFeeds.publishBlocks();
+        if (operatorFeeds.publishBlocks() || hasRelayedEvents) {
+            nextPublishNs = nowNs + MIN_PUBLISH_INTERVAL_NS;
+            relay.flushRecords();
+        }
     }
 
     void flush() {

@@ -22,9 +22,12 @@ final class BlockPublisher {
         }
     }
 
-    void publishBlocks() {
+    /** Returns whether any stream had events. */
+    boolean publishBlocks() {
+        boolean hasBlocks = !pendingStreams.isEmpty();
         while (!pendingStreams.isEmpty()) {
             pendingStreams.removeFirst().publishBlock();
         }
+        return hasBlocks;
     }
 }

@@ -170,7 +170,15 @@ public final class FeedRelay {
         nextStatusNs = clock.nanoTime();
     }
 
-    /** Flushes every downstream link, so that each costs at most one write per call. */
+    /** Writes the published events to every downstream link. */
+    public void flushRecords() {
+        for (int index = 0; index < downstreams.size(); index++) {
+            downstreams.get(index).sendRecords();
+            downstreams.get(index).link.flush();
+        }
+    }
+
+    /** Sends the fills, the replies and the status that are due, and closes a link that does not read. */
     public void pollTimers(long nowNs, boolean isDraining) {
         boolean isStatusDue = nowNs - nextStatusNs >= 0;
         if (isStatusDue) {

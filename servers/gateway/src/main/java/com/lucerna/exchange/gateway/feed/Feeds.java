@@ -126,8 +126,12 @@ public final class Feeds {
         return depth.sendDueSnapshots(nowNs, isIdle);
     }
 
+    /** Passes the collected events to their subscribers, and returns whether there were any. */
+    public boolean publishBlocks() {
+        return publisher.publishBlocks();
+    }
+
     public void pollTimers(long nowNs) {
-        publisher.publishBlocks();
 
         if (nowNs - nextSelectionNs < 0) {
             return;
