@@ -181,7 +181,9 @@ public final class CpuPlacement {
         boolean hasBusyThread = waitingPriority
                 .filter(priority -> priority.compareTo(CpuPriority.LOAD) >= 0)
                 .isPresent();
-        boolean isSaturated = CpuChooser.isSaturated(getUnclaimedCpus(claims), hasBusyThread, idleShareByCpu);
+        // Handshakes, feeds and snapshots take whatever they are given, so they alone cause no release.
+        boolean isSaturated = waitingPriority.isPresent()
+                && CpuChooser.isSaturated(getUnclaimedCpus(claims), hasBusyThread, idleShareByCpu);
         saturatedIntervalCount = isSaturated ? saturatedIntervalCount + 1 : 0;
         for (CpuGrant grant : grants) {
             boolean isOutranked = waitingPriority

@@ -92,29 +92,36 @@ class CpuPlacementTest {
     }
 
     @Test
-    void givesACpuBackWhileTheOthersAreSaturated() throws Exception {
-        CpuPlacement placement = createPlacement();
-        CpuRequest request = CpuRequest.forServer();
-        placement.addRequest(request);
-        runIntervals(placement, request, 1_000, 2);
+    void givesACpuBackOnlyWhileABusyThreadWaitsOnSaturatedCpus() throws Exception {
+        CpuRequest request = addProcesses(1, CpuRequest::forServer).getFirst();
+        runProcesses(2);
+
         idlePercent = 0;
-        runIntervals(placement, request, 1_000, 16);
+        runProcesses(100);
         assertThat(request.isPollingAllowed()).isTrue();
-        runIntervals(placement, request, 1_000, 16);
+
+        addProcesses(1, CpuRequest::forServer);
+        runProcesses(16);
+        assertThat(request.isPollingAllowed()).isTrue();
+        runProcesses(19);
         assertThat(request.isPollingAllowed()).isFalse();
+
         idlePercent = 100;
-        runIntervals(placement, request, 1_000, 42);
+        runProcesses(42);
         assertThat(request.isPollingAllowed()).isTrue();
     }
 
     @Test
     void givesBackTheCpuOfAWriterWhoseDiskInterruptsNoSingleCpu() throws Exception {
-        CpuPlacement placement = createPlacement();
-        CpuRequest request = CpuRequest.forDiskWriter(Path.of("/proc"));
-        placement.addRequest(request);
+        CpuRequest request = addProcesses(1, () -> CpuRequest.forDiskWriter(Path.of("/proc")))
+                .getFirst();
+        CpuPlacement placement = requireNonNull(placementsByRequest.get(request));
         assertThat(runIntervals(placement, request, 1_000, 2).cardinality()).isEqualTo(CPU_COUNT - 1);
+
         idlePercent = 0;
-        assertThat(runIntervals(placement, request, 1_000, 34).cardinality()).isEqualTo(CPU_COUNT);
+        addProcesses(1, CpuRequest::forServer);
+        runProcesses(35);
+        assertThat(runIntervals(placement, request, 1_000, 1).cardinality()).isEqualTo(CPU_COUNT);
     }
 
     @Test
