@@ -332,8 +332,10 @@ public final class ExchangeSession {
     }
 
     private void expireHeldRequests(long submitTimeMs) {
-        requests.reportSentAsUnknown(submitTimeMs);
-        requests.refuseUnsent(submitTimeMs, sequence -> listener.onRefused(sequence, Refusal.NOT_CONNECTED, 0));
+        if (requests.getPendingCount() > 0) {
+            requests.reportSentAsUnknown(submitTimeMs);
+            requests.refuseUnsent(submitTimeMs, sequence -> listener.onRefused(sequence, Refusal.NOT_CONNECTED, 0));
+        }
         if (!reads.isEmpty()) {
             reads.listReadIds(submitTimeMs).forEach(readId -> answers.refuseRead(readId, Refusal.NOT_CONNECTED));
         }

@@ -42,7 +42,9 @@ public final class EpollNetwork implements Network {
     private static final SourceQuota<TlsLink> ANONYMOUS_LINKS =
             new SourceQuota<>(Math.clamp(MAX_SOCKET_COUNT / 4, 1, 1 << 14));
 
-    private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
+    /** The open sockets of this process. */
+    static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
+
     private static final PortMapper PORT_MAPPER = PortMapper.loadProvider();
     private static final HostResolver RESOLVER = new HostResolver(InetAddress::getByName);
     private static final int TASKS_PER_POLL = 16;
@@ -75,7 +77,7 @@ public final class EpollNetwork implements Network {
 
     private Thread pollingThread = Thread.currentThread();
     private boolean hasFreshEvents;
-    private int releasedSocketCount;
+
     private boolean isPolling;
     private boolean isClosed;
 
@@ -120,7 +122,7 @@ public final class EpollNetwork implements Network {
         }
         hasFreshEvents = false;
         isPolling = true;
-        releasedSocketCount = 0;
+
         try {
             int eventCount = runDeferredFlushes() + runTasks() + runTimers();
             for (int remaining = scheduled.size(); remaining > 0 && !isClosed; remaining--) {
@@ -173,15 +175,6 @@ public final class EpollNetwork implements Network {
 
     void addTimer(long delayNs, Runnable action) {
         timers.add(new Timer(System.nanoTime() + delayNs, action));
-    }
-
-    /** Runs {@code release} now or, after many in one poll, later, so that a mass disconnect does not stall the open links. */
-    void releaseSocket(Runnable release) {
-        if (releasedSocketCount++ < TASKS_PER_POLL) {
-            release.run();
-        } else {
-            addTimer(0, release);
-        }
     }
 
     void enqueue(Selectable selectable) {

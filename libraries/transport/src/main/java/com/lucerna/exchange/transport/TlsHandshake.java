@@ -7,12 +7,10 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.concurrent.LinkedTransferQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -20,20 +18,19 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The TLS handshake of one link. Its steps run on a shared pool, so that public-key operations never delay the
- * established links of an agent. A step never blocks, and owns the socket and this object until it completes.
+ * The TLS handshake of one link. Its steps run on the {@link ConnectionThreads}.
+ * A step never blocks, and owns the socket and this object until it completes.
  */
 final class TlsHandshake {
-    // Each holds at most one step for each socket, which bounds its queue. They are separate so that a burst of clients
-    // cannot delay the link to a new leader.
-    private static final RoundRobinExecutor CLIENT_EXECUTOR = createExecutor("tls-client-");
-    private static final RoundRobinExecutor INTERNAL_EXECUTOR = createExecutor("tls-internal-");
-
     private static final int SCRATCH_BYTES = 2 * LinkBuffers.MAX_RECORD_BYTES;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(
             () -> new Scratch(ByteBuffer.allocateDirect(SCRATCH_BYTES), ByteBuffer.allocateDirect(SCRATCH_BYTES)));
 
     private record Scratch(ByteBuffer input, ByteBuffer output) {}
+
+    private interface Step {
+        void run() throws IOException;
+    }
 
     private final TlsCredentials credentials;
     private final Socket socket;
@@ -45,6 +42,7 @@ final class TlsHandshake {
     private byte[] unreadCiphertext = new byte[0];
     private @Nullable PeerIdentity peer;
     private @Nullable String failure;
+    private volatile boolean isCancelled;
 
     /** The steps of handshakes with different values of {@code source} take turns. */
     TlsHandshake(TlsCredentials credentials, Socket socket, Object source, LinkKind kind, boolean isServer) {
@@ -55,31 +53,43 @@ final class TlsHandshake {
         this.isServer = isServer;
     }
 
-    private static RoundRobinExecutor createExecutor(String threadPrefix) {
-        int threadCount = Math.clamp(Processors.COUNT / 4, 1, 4);
-        // Unlike the default queue, this one takes no lock.
-        return new RoundRobinExecutor(new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedTransferQueue<>(),
-                Thread.ofPlatform().name(threadPrefix, 0).daemon().factory()));
+    /** Starts the socket's connection to {@code address}, then calls {@code onComplete} on the pool's thread. */
+    void startConnecting(InetSocketAddress address, Runnable onComplete) {
+        ConnectionThreads.getExecutor(kind)
+                .submitTask(
+                        source,
+                        () -> runStep(() -> socket.connect(address), "cannot connect to " + address, onComplete));
     }
 
     /** Advances as far as the received bytes allow, then calls {@code onComplete} on the pool's thread. */
     void startStep(Runnable onComplete) {
-        RoundRobinExecutor executor = kind == LinkKind.CLIENT ? CLIENT_EXECUTOR : INTERNAL_EXECUTOR;
-        executor.submitTask(source, () -> {
-            try {
-                advance();
-            } catch (IOException | RuntimeException e) {
-                failure = "TLS handshake failed: "
-                        + (e.getCause() instanceof CertificateException rejection ? rejection : e).getMessage();
-            } finally {
-                onComplete.run();
+        RoundRobinExecutor executor = ConnectionThreads.getExecutor(kind);
+        Runnable task = () -> runStep(this::advance, "TLS handshake failed", onComplete);
+        if (isServer) {
+            executor.submitTask(source, task);
+        } else {
+            // Finishing comes before further connects, which would only fill the server's quota of anonymous
+            // connections.
+            executor.submitFirstTask(source, task);
+        }
+    }
+
+    /** Makes a step that still waits for a thread do nothing. */
+    void cancelSteps() {
+        isCancelled = true;
+    }
+
+    private void runStep(Step step, String failurePrefix, Runnable onComplete) {
+        try {
+            if (!isCancelled) {
+                step.run();
             }
-        });
+        } catch (IOException | RuntimeException e) {
+            failure = failurePrefix + ": "
+                    + (e.getCause() instanceof CertificateException rejection ? rejection : e).getMessage();
+        } finally {
+            onComplete.run();
+        }
     }
 
     @Nullable

@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,8 +108,7 @@ final class TlsLink extends Selectable implements Link {
     private void connectSocket(InetSocketAddress address) {
         try {
             initializeSocket(SocketOptions.createSocket(), address);
-            getSocket().connect(address);
-            setInterest(WRITABLE);
+            startHandshakeStep((step, onComplete) -> step.startConnecting(address, onComplete));
         } catch (IOException | RuntimeException e) {
             beginClose("cannot connect to " + address + ": " + e.getMessage());
         }
@@ -280,7 +280,7 @@ final class TlsLink extends Selectable implements Link {
         }
         switch (state) {
             case CONNECTING -> finishConnect();
-            case HANDSHAKING -> startHandshakeStep();
+            case HANDSHAKING -> startHandshakeStep(TlsHandshake::startStep);
             case OPEN -> transferData(events);
             case TRANSFERRING -> finishTransfer(requireNonNull(successor));
             case CLOSING -> finishClose();
@@ -316,20 +316,20 @@ final class TlsLink extends Selectable implements Link {
         try {
             if (getSocket().finishConnect()) {
                 state = State.HANDSHAKING;
-                startHandshakeStep();
+                startHandshakeStep(TlsHandshake::startStep);
             }
         } catch (IOException | RuntimeException e) {
             beginClose("cannot connect: " + e.getMessage());
         }
     }
 
-    private void startHandshakeStep() {
+    private void startHandshakeStep(BiConsumer<TlsHandshake, Runnable> starter) {
         TlsHandshake step = requireNonNull(handshake);
         Socket socket = getSocket();
         var isSecondFinisher = new AtomicBoolean();
         runningStep = isSecondFinisher;
         setInterest(0);
-        step.startStep(() -> {
+        starter.accept(step, () -> {
             if (isSecondFinisher.getAndSet(true)) {
                 step.releaseEngine();
                 closeQuietly(socket);
@@ -343,12 +343,12 @@ final class TlsLink extends Selectable implements Link {
         runningStep = null;
         String failure = step.getFailure();
         PeerIdentity authenticatedPeer = step.getPeer();
-        if (state != State.HANDSHAKING) {
+        if (state != State.CONNECTING && state != State.HANDSHAKING) {
             schedule();
         } else if (failure != null) {
             beginClose(failure);
         } else if (authenticatedPeer == null) {
-            setInterest(READABLE);
+            setInterest(state == State.CONNECTING ? WRITABLE : READABLE);
         } else {
             records = new TlsRecordLayer(
                     getSocket(), step.getEngine(), buffers, step.getUnreadCiphertext(), network.maxKeyBytes);
@@ -456,14 +456,19 @@ final class TlsLink extends Selectable implements Link {
         if (state != State.TRANSFERRING && state != State.CLOSING && state != State.CLOSED) {
             state = State.CLOSING;
             closeReason = reason;
+            if (handshake != null) {
+                handshake.cancelSteps();
+            }
             schedule();
         }
     }
 
     private void finishClose() {
         state = State.CLOSED;
-        setInterest(0);
-        network.releaseSocket(this::releaseResources);
+        if (kind == LinkKind.CLIENT && records != null) {
+            closeInBackground(records);
+        }
+        releaseResources();
         if (isAnnounced) {
             listener.onClose(this, closeReason);
         } else if (kind == LinkKind.INTERNAL) {
@@ -471,19 +476,20 @@ final class TlsLink extends Selectable implements Link {
         }
     }
 
-    private void sendClosingAlert() {
-        try {
-            if (records != null && !hasWriteFailed) {
-                records.sendClosingAlert();
-            }
-        } catch (IOException | RuntimeException e) {
-            LOGGER.trace("the peer closed before close_notify", e);
-        }
+    /** A close costs as much as several frames, and thousands of clients can leave at once. */
+    private void closeInBackground(TlsRecordLayer closedRecords) {
+        Socket socket = getSocket();
+        boolean canWrite = !hasWriteFailed;
+        detachSocket();
+        records = null;
+        ConnectionThreads.closeConnection(socket, closedRecords, canWrite);
     }
 
     private void releaseResources() {
         network.anonymousLinks.removeItem(this);
-        sendClosingAlert();
+        if (records != null && !hasWriteFailed) {
+            records.sendClosingAlert();
+        }
         closeSocket();
         if (handshake != null) {
             handshake.releaseEngine();

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientThread implements AutoCloseable {
     private static final int MAX_QUEUED_TASK_COUNT = 1_024;
+    private static final long TIMER_BUDGET_NS = 50_000;
 
     private final RunContext context;
     private final AgentLoop loop;
@@ -207,10 +208,13 @@ public final class ClientThread implements AutoCloseable {
                 task.run();
                 workCount++;
             }
-            // One timer a cycle, so that many simultaneous ones do not hold back the scheduled messages.
+            // Many simultaneous timers must not hold back the scheduled messages, nor a long cycle the timers.
             if (getDelayToTimerNs() <= 0) {
-                timers.remove().action.run();
-                workCount++;
+                long endNs = System.nanoTime() + TIMER_BUDGET_NS;
+                do {
+                    timers.remove().action.run();
+                    workCount++;
+                } while (getDelayToTimerNs() <= 0 && System.nanoTime() - endNs < 0);
             }
             workCount += group.doWork();
             return workCount == 0 && sender != null ? sender.drawAhead() : workCount;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.transport.fairness;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -13,12 +14,12 @@ import java.util.concurrent.Executor;
  * alone uses all threads. Thread-safe.
  */
 public final class RoundRobinExecutor {
-    private record Submission(Object source, Runnable task) {}
+    private record Submission(Object source, Runnable task, boolean isFirst) {}
 
     /** Submitters are event loops, which must not wait for a lock that a preempted pool thread holds. */
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
 
-    private final SequencedMap<Object, Queue<Runnable>> tasksBySource = new LinkedHashMap<>();
+    private final SequencedMap<Object, Deque<Runnable>> tasksBySource = new LinkedHashMap<>();
     private final Executor threads;
 
     public RoundRobinExecutor(Executor threads) {
@@ -26,17 +27,29 @@ public final class RoundRobinExecutor {
     }
 
     public void submitTask(Object source, Runnable task) {
-        submissions.add(new Submission(source, task));
+        addSubmission(new Submission(source, task, false));
+    }
+
+    /** As {@link #submitTask}, but ahead of the waiting tasks of {@code source}. */
+    public void submitFirstTask(Object source, Runnable task) {
+        addSubmission(new Submission(source, task, true));
+    }
+
+    private void addSubmission(Submission submission) {
+        submissions.add(submission);
         threads.execute(() -> takeTask().run());
     }
 
     private synchronized Runnable takeTask() {
         for (Submission submission; (submission = submissions.poll()) != null; ) {
-            tasksBySource
-                    .computeIfAbsent(submission.source, _ -> new ArrayDeque<>(1))
-                    .add(submission.task);
+            Deque<Runnable> tasks = tasksBySource.computeIfAbsent(submission.source, _ -> new ArrayDeque<>(1));
+            if (submission.isFirst) {
+                tasks.addFirst(submission.task);
+            } else {
+                tasks.addLast(submission.task);
+            }
         }
-        Map.Entry<Object, Queue<Runnable>> first = tasksBySource.pollFirstEntry();
+        Map.Entry<Object, Deque<Runnable>> first = tasksBySource.pollFirstEntry();
         Runnable task = first.getValue().remove();
         if (!first.getValue().isEmpty()) {
             tasksBySource.putLast(first.getKey(), first.getValue());

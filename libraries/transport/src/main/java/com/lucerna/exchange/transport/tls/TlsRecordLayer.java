@@ -8,9 +8,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves plaintext through the TLS engine and the non-blocking socket of an established link. */
 public final class TlsRecordLayer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TlsRecordLayer.class);
+
     private final Socket socket;
     private final TlsSession session;
     private LinkBuffers buffers;
@@ -84,13 +88,15 @@ public final class TlsRecordLayer {
     }
 
     /** Tells the peer that the stream ends here, unless the socket is in the middle of a record. */
-    public void sendClosingAlert() throws IOException {
+    public void sendClosingAlert() {
         ByteQueue ciphertext = buffers.ciphertextOutput;
         try {
             if (unsentCiphertext == null) {
                 session.encryptClosingAlert(ciphertext);
                 send(ciphertext);
             }
+        } catch (IOException | RuntimeException e) {
+            LOGGER.trace("the peer closed before close_notify", e);
         } finally {
             ciphertext.clear();
         }

@@ -25,6 +25,16 @@ class RoundRobinExecutorTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void aFirstTaskOvertakesOnlyItsOwnSource() {
+        submitTasks("a", 2);
+        submitTasks("b", 2);
+        executor.submitFirstTask("b", () -> startedTasks.add("first"));
+        poolQueue.forEach(Runnable::run);
+
+        assertThat(startedTasks).containsExactly("a0", "first", "a1", "b0", "b1");
+    }
+
     private void submitTasks(String source, int taskCount) {
         for (int index = 0; index < taskCount; index++) {
             String name = source + index;
