@@ -132,3 +132,12 @@ revoked commits of `RollbackTest` when their exemption is removed.
 | --- | --- |
 | `ClockJumpTest.ordersContinueWhileLogTimeFollowsALastingForwardStep` steps by a day in place of an hour | As strict: an hour is now confirmed after 36 s, and a day keeps the jump at 600 s, under load |
 | `LogClockTest`, `StepFilterTest` | Exact values for the changed policy. They also assert the bounds |
+
+## Earlier publication of feed events
+
+It shifted the simulator's random draws, which exposed two tests that depended on them.
+
+| Change | Verdict |
+| --- | --- |
+| `ClockJumpTest` accepts an alarm with `offsetMs=-3600000` | As strict: that is the exact offset, which the prefix `-359` excluded. The number of digits is now checked too |
+| `CatchUpTargetTest` slows the restarted follower's snapshot disk for 5 s | As strict: every assertion is unchanged. Its precondition was a race between the follower's load and the leader's status. It still fails when each save renews the wait |

@@ -57,8 +57,11 @@ class CatchUpTargetTest {
             simulation.runForMs(3_000);
             long certifiedEpoch = leader.createReport().snapshots().certifiedEpoch();
 
+            // With a fast disk it could load and replay before the leader's next status names a target.
+            Runnable repairRestarted = followers.getLast().slowDisks(0, 20);
             restart.run();
             simulation.runForMs(5_000);
+            repairRestarted.run();
             assertThat(followers.getLast().createReport().execution().isLoaded())
                     .as("the follower must first wait for a checkpoint")
                     .isFalse();

@@ -36,7 +36,7 @@ class ClockJumpTest {
             simulation.runForMs(2_020);
             assertThat(Scripts.getLeader(simulation).createReport().epoch()).isGreaterThanOrEqualTo(epoch + 4);
             assertThat(Scripts.getLeader(simulation).createReport().alarms())
-                    .anyMatch(alarm -> alarm.contains("offsetMs=-359"));
+                    .anyMatch(alarm -> alarm.matches(".*offsetMs=-(359\\d{4}|3600000)"));
         });
     }
 
