@@ -16,6 +16,7 @@ import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.Wallet;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,11 +64,12 @@ class RegistryCrashTest {
             fundVault(registry);
             proof = registerWithdrawal(registry, 1, 1, 100);
         }
+        Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
         List<String> command =
                 new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of(
-                "-Dorg.sqlite.tmpdir=" + directory,
+                "-Djava.io.tmpdir=" + temporaryDirectory,
                 "-cp",
                 System.getProperty("java.class.path"),
                 HaltingClaimer.class.getName(),
@@ -77,6 +79,7 @@ class RegistryCrashTest {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isEqualTo(HALT_EXIT_CODE);
+        assertThat(temporaryDirectory).isEmptyDirectory();
 
         try (var stored = openRegistry(directory, GENESIS)) {
             Registry registry = stored.getRegistry();

@@ -19,6 +19,9 @@ import org.sqlite.SQLiteConfig;
 
 /** One SQLite connection, whose transactions are serialized. */
 public final class Database implements AutoCloseable {
+    static {
+        SqliteLibrary.loadLibrary();
+    }
 
     private final Connection connection;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
