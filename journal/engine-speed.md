@@ -348,6 +348,63 @@ What is left is flat: prefetch stages a third, the first use of prefetched lines
 the exchange-core mix, and 1.01, 1.02 and 0.99 on the reference mix. Separate processes, alternating three times, gave 1.74 to 2.15
 million commands/s against the release's 1.84 to 2.32. Not prefetching the line after a single result gained nothing (1.00 to 1.03).
 
+## Fifth round: upper bounds, and two threads that take turns
+
+Both 3 million commands/s alone and 1.2 million/s in a cluster need about 27% less time for a command. Before building
+anything I measured what each remaining idea could gain at most, by deleting the work in question. Each variant ran in its own
+process with an operator's flags, and they took turns on one CPU, 40,000 commands at a time, at a load average of 45 to 115. The
+figures are median ratios of thread CPU time over 210 to 250 turns. The inputs were the exchange-core mix, and a cluster's log of
+the reference workload (8.4 million messages in entries of 320, on 16 million orders). A command took 320 to 420 ns in the fastest
+tenth of the turns and 350 to 560 ns at the median, so the neighbouring cores matter more than any row.
+
+| Variant | exchange-core | Cluster's log |
+| --- | --- | --- |
+| Every reference and table address a JIT constant (static `@Stable` fields) † | 0.98 | |
+| No list of orders for each position † | 0.97 | 1.01 |
+| All stored results in one block † | 0.97 | |
+| No output stores † | 0.92 | 1.00 |
+| No copy-on-write tests and no page cursors | 0.95 | 0.97 |
+| Never reuse the slot of an order that is over 500,000 ids old | | 0.94 |
+| Uncommon traps on, and the parallel collector | 0.94 | |
+| Regions staggered over the cache sets | 0.99 | |
+| An AVL tree that stops rebalancing at an unchanged height | 1.00 | 1.00 |
+| Prefetch the second result block, and reject on twice the maintenance margin before the exact check | 1.02 | 1.00 |
+| No prefetch of list neighbours (a control) | 1.46 | 1.62 |
+| During a freeze | | 1.06 |
+| Outputs into 256 buffers in turn, as under a backlog | | 1.05 |
+
+† Both sides had uncommon traps on and no warm-up.
+
+I had estimated 10% for the first row and 8% for the second. None was kept: all bounds together are about the 27%, and a
+correct version of each would get only a part of its bound.
+
+Without the warm-up, an operator's flags gave 1.29. The order path is then compiled during the preload, which has no cancels, and
+without traps it is never compiled again. So `WarmUpHistory` decides the operator's speed, not only its first seconds.
+
+A C loop shows why a real prefetch instruction would not help. In ns for each of 256 lines, to load them and then to use them in a chain:
+
+| Cold lines, of 2 GiB; the others of 2 MiB | Store | Load | `prefetchw` | Use |
+| --- | --- | --- | --- | --- |
+| All | 15.0 | 15.4 | 15.0 | 4.6 |
+| One in 4 | 9.2 | 12.3 | 8.5 | 3.8 |
+| One in 16 | 5.4 | 8.1 | 4.2 | 3.8 |
+
+**Two threads that take turns.** The prefetch stages are 38% of the time, and the core is idle in them. A helper cannot fill
+another core's L2 or TLB, so this prototype moved the execution instead: one thread executes a window while the other prefetches
+the next into its own core, and then they exchange roles. Execution stays serial, and the outputs were equal. Batches had 3,000 to
+5,000 commands, which is the best case for it.
+
+| Window | exchange-core | Cluster's log |
+| --- | --- | --- |
+| 2,000 and 4,000 input bytes | 1.25, 1.46 | |
+| 8,000 | 1.01 | 1.13 |
+| 8,000, with a second prefetch after the exchange | 1.12 | 1.07 |
+| 24,000 | 1.55 | 1.48 |
+
+At 8,000 bytes the fastest tenth of the turns gained 8 to 11%, probably when the host ran both threads under one L3 cache. My
+explanation for the rest, not measured: the hot accounts, books and markets move between the cores at each exchange. A guest cannot
+choose its cores, and the design needs one more CPU for each operator. It was a throwaway of 30 lines, with unsynchronized reads.
+
 ## Figures of release 0.1.0
 
 The figures are from a 32-core AMD EPYC (family 26) virtual machine, on one thread unless a row says otherwise. The same build
