@@ -52,12 +52,6 @@ public final class ByteQueue {
         return view.limit(writeOffset).position(readOffset);
     }
 
-    /** Returns a view of at least {@code minimumBytes} of free space; {@link #commit} adds what was written to it. */
-    ByteBuffer getWriteView(int minimumBytes) {
-        reserve(minimumBytes);
-        return view.clear().position(writeOffset);
-    }
-
     void commit(int byteCount) {
         writeOffset += byteCount;
     }

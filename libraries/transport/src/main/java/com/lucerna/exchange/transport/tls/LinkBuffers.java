@@ -1,6 +1,7 @@
 package com.lucerna.exchange.transport.tls;
 
 import java.util.ArrayDeque;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +52,7 @@ public final class LinkBuffers {
             return null;
         }
         ByteQueue queue = acquireQueue();
-        queue.getWriteView(bytes.length).put(bytes);
-        queue.commit(bytes.length);
+        queue.appendBytes(new UnsafeBuffer(bytes), 0, bytes.length);
         return queue;
     }
 

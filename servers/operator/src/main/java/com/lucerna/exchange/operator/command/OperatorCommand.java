@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.ownership.OperatorOptions;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import java.util.concurrent.Callable;
@@ -13,7 +14,6 @@ import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code lucerna operator}. */
 @Command(name = "operator", description = "Run one operator in the foreground. SIGTERM moves leadership away first.")
@@ -21,29 +21,23 @@ public class OperatorCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
-    @Option(
-            names = "--id",
-            required = true,
-            paramLabel = "N",
-            description = "The operator's index in its cluster file.")
-    private int operatorId;
-
-    @Option(names = "--generation", paramLabel = "G", description = "The cluster generation. Default: 1.")
-    private int generation = 1;
+    @Mixin
+    private OperatorOptions operator = new OperatorOptions();
 
     @Override
     public final Integer call() throws InterruptedException {
         CpuPlacement.setDemandSupplier(() -> CpuDemand.THROUGHPUT);
         Logging.enableServerLogs();
         Deployment deployment = deploymentOption.loadDeployment();
-        var server = new OperatorServer(deployment, generation, operatorId, createEngineDecorator(deployment));
+        var server =
+                new OperatorServer(deployment, operator.generation, operator.id, createEngineDecorator(deployment));
         try (TelemetryServer telemetry = server.startAgents()) {
             Runtime.getRuntime().addShutdownHook(new Thread(server::transferLeadership, "leadership-transfer"));
             LoggerFactory.getLogger(OperatorCommand.class)
                     .info(
                             "Started generation={} id={} statusAddress={}",
-                            generation,
-                            operatorId,
+                            operator.generation,
+                            operator.id,
                             telemetry.getAddress());
             Thread.currentThread().join();
         }

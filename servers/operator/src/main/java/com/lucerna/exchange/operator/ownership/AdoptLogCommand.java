@@ -8,7 +8,6 @@ import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.volume.Volume;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** {@code lucerna adopt-log}. */
 @Command(
@@ -19,20 +18,14 @@ public final class AdoptLogCommand implements Subcommand, Runnable {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
-    @Option(
-            names = "--id",
-            required = true,
-            paramLabel = "N",
-            description = "The operator's index in its cluster file.")
-    private int operatorId;
-
-    @Option(names = "--generation", paramLabel = "G", description = "The cluster generation. Default: 1.")
-    private int generation = 1;
+    @Mixin
+    private OperatorOptions operator = new OperatorOptions();
 
     @Override
     public void run() {
         Deployment deployment = deploymentOption.loadDeployment();
-        Volume volume = OperatorVolumes.claimVolumes(deployment, generation, operatorId, /* isLogConfirmed= */ true)
+        Volume volume = OperatorVolumes.claimVolumes(
+                        deployment, operator.generation, operator.id, /* isLogConfirmed= */ true)
                 .logVolume();
         SegmentedLog.adoptLog(
                 volume,

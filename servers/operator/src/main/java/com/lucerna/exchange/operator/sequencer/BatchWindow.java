@@ -7,8 +7,8 @@ package com.lucerna.exchange.operator.sequencer;
 final class BatchWindow {
     /** Beyond this, inputs wait and form a larger batch, which costs less and is not acknowledged any later. */
     private static final int MAX_BATCH_COUNT = 64;
-    /** Keeps the engine busy while earlier batches are synced and verified. */
-    private static final int MIN_BATCH_COUNT = 4;
+    /** Keeps the engine busy while earlier batches are synced and verified. Empty batches fill up to it. */
+    static final int MIN_BATCH_COUNT = 4;
 
     private static final long MAX_QUEUED_EXECUTION_NS = 1_000_000;
 
@@ -19,10 +19,5 @@ final class BatchWindow {
         return hasPendingWork
                 ? Math.clamp(MAX_QUEUED_EXECUTION_NS / Math.max(1, executionNs), MIN_BATCH_COUNT, MAX_BATCH_COUNT)
                 : MAX_BATCH_COUNT;
-    }
-
-    /** Returns the count up to which empty batches advance pending work. */
-    static int getMaxEmptyCount() {
-        return MIN_BATCH_COUNT;
     }
 }

@@ -200,7 +200,7 @@ public final class Sequencer {
                 state.getPhase() == HandoffPhase.ANNOUNCED ? ANNOUNCED_BATCH_INTERVAL_MS : IDLE_BATCH_INTERVAL_MS;
         boolean isTimerDue = timeMs >= outlook.getNextDeadlineMs()
                 && (state.getTimeMs() < outlook.getNextDeadlineMs() || outstandingCount == 0);
-        boolean isSliceDue = outlook.hasPendingWork() && outstandingCount < BatchWindow.getMaxEmptyCount();
+        boolean isSliceDue = outlook.hasPendingWork() && outstandingCount < BatchWindow.MIN_BATCH_COUNT;
         boolean isOffsetDue = Math.abs(clock.getLatestOffsetMs() - loggedOffsetMs) >= MAX_OFFSET_ERROR_MS;
         return isSliceDue || isTimerDue || isOffsetDue || timeMs - state.getTimeMs() >= intervalMs;
     }
