@@ -45,7 +45,9 @@ final class ConsensusAgent implements Agent {
         parts.status.publishStatus(nowNs);
         parts.orderPort.flushLinks();
 
-        parts.verifier.sendHashes(nowNs, isHandoffUnderWay());
+        if (parts.importer == null || !parts.importer.isWithholdingHashes()) {
+            parts.verifier.sendHashes(nowNs, isHandoffUnderWay());
+        }
         parts.peers.flushLinks();
         parts.hints.writeHints(Math.max(
                 parts.raft.getCommitIndex(), parts.replica.getProgress().getSubmittedIndex()));

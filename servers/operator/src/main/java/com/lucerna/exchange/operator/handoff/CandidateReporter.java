@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
@@ -26,6 +27,7 @@ public final class CandidateReporter {
     private final ControlEntries controlEntries;
     private final OutputHasher hasher;
     private final ExecutionProgress progress;
+    private final StateRestorer restorer;
     private final LogAppender appender;
     private final SnapshotService snapshots;
     private final GatewayReach gateways;
@@ -39,6 +41,7 @@ public final class CandidateReporter {
     public CandidateReporter(
             OperatorSpec spec,
             Replica replica,
+            StateRestorer restorer,
             LogAppender appender,
             SnapshotService snapshots,
             GatewayReach gateways,
@@ -48,6 +51,7 @@ public final class CandidateReporter {
         this.controlEntries = replica.getControlEntries();
         this.hasher = replica.getHasher();
         this.progress = replica.getProgress();
+        this.restorer = restorer;
         this.appender = appender;
         this.snapshots = snapshots;
         this.gateways = gateways;
@@ -58,6 +62,11 @@ public final class CandidateReporter {
     /** Returns whether this operator's engine has computed, since its last restore, a digest that blue certified. */
     public boolean hasReproducedDigest() {
         return replica.isLoaded() && snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch();
+    }
+
+    /** A build that is wrong for rare inputs reproduces later digests, so a divergence counts until the process ends. */
+    boolean hasDiverged() {
+        return restorer.getDivergenceCount() > 0;
     }
 
     /**
@@ -121,6 +130,7 @@ public final class CandidateReporter {
     private boolean isReady() {
         return appender.isReady()
                 && hasReproducedDigest()
+                && !hasDiverged()
                 && getMissingShardCount() == 0
                 && hasher.getHistory().contains(progress.getVerifiedIndex());
     }

@@ -12,6 +12,7 @@ import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
@@ -98,7 +99,7 @@ public final class LogImporter implements OperatorLink.Handler {
         this.appender = appender;
         this.snapshots = snapshots;
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
-        reporter = new CandidateReporter(spec, replica, appender, snapshots, gateways, clock.nanoTime());
+        reporter = new CandidateReporter(spec, replica, restorer, appender, snapshots, gateways, clock.nanoTime());
         lastFullReachNs = clock.nanoTime() - REACH_REPORT_DELAY_NS;
         stream = new ImportStream(appender, spec.settings().importWindowBytes());
         sources = new Source[sourceCluster.operators().size()];
@@ -241,6 +242,14 @@ public final class LogImporter implements OperatorLink.Handler {
     /** For the status: ignores shards that were reached a moment ago, as on a busy machine. */
     public int getMissingShardCount() {
         return clock.nanoTime() - lastFullReachNs > REACH_REPORT_DELAY_NS ? reporter.getMissingShardCount() : 0;
+    }
+
+    /** Returns whether this operator must send no output hash, so that only those that never diverged verify SEAL. */
+    public boolean isWithholdingHashes() {
+        ClusterState state = replica.getSubmittedState();
+        return reporter.hasDiverged()
+                && state.getGeneration() < spec.getGeneration()
+                && state.getPhase() == HandoffPhase.SEALED;
     }
 
     public boolean hasReproducedDigest() {

@@ -49,6 +49,10 @@ final class Upgrade {
 
     void startGreen() {
         simulation.startCluster(green);
+        waitUntilReady();
+    }
+
+    void waitUntilReady() {
         simulation.waitUntil(
                 "green to reproduce a digest and catch up",
                 () -> green.matchesAllReports(report -> report.hasRecovered()

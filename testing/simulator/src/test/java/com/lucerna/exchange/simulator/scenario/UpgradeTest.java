@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
+import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import com.lucerna.exchange.simulator.scenario.Upgrade.Step;
 import com.lucerna.exchange.simulator.scenario.Upgrades.HandoffFault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +106,37 @@ class UpgradeTest {
             assertThat(Upgrades.runUpgrade(simulation, fault, step, 0)).isEqualTo(isCommitExpected);
             assertThat(Upgrades.runUpgrade(simulation, HandoffFault.NONE, step, 0))
                     .isTrue();
+        });
+    }
+
+    /** A build that is wrong for rare inputs reproduces the digest of a later epoch. */
+    @ParameterizedTest
+    @CsvSource({"true, 2, false", "true, 0, true", "false, 2, false", "false, 1, true"})
+    void greenTakesOverOnlyIfAMajorityNeverDiverged(
+            boolean isLeaderDivergent, int divergentFollowerCount, boolean isCommitExpected) {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            simulation.workload.setTrading(true);
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            OperatorServer leader = Objects.requireNonNull(upgrade.green.findLeader());
+            List<OperatorServer> divergentOperators = new ArrayList<>(isLeaderDivergent ? List.of(leader) : List.of());
+            upgrade.green.getOperators().stream()
+                    .filter(operator -> !operator.equals(leader))
+                    .limit(divergentFollowerCount)
+                    .forEach(divergentOperators::add);
+            for (OperatorServer operator : divergentOperators) {
+                var _ = operator.diverge(DivergentEngine.Divergence.OUTPUT);
+                simulation.waitUntil(
+                        "a divergence",
+                        () -> operator.createReport().execution().divergenceCount() > 0);
+                upgrade.waitUntilReady();
+            }
+            simulation.environment.checks().gaps.restartMeasurement();
+            upgrade.announce();
+
+            assertThat(upgrade.waitForOutcome()).isEqualTo(isCommitExpected);
+            upgrade.finish(isCommitExpected);
+            simulation.checkGap(Promise.P9, "a green that has diverged", 1_000);
         });
     }
 
