@@ -23,7 +23,7 @@ def _parse_arguments() -> argparse.Namespace:
     add_option("--build", type=Path, default=Path(__file__).parents[2], help="a checkout or an unpacked distribution")
     add_option("--seed", type=int, default=1, help="the first cluster's seed; the others count up (default: 1)")
     add_option("--faults", type=int, default=8, help="the minimum for all clusters together (default: 8)")
-    add_option("--clusters", type=int, default=1, help="clusters in parallel, about 4 cores each (default: 1)")
+    add_option("--clusters", type=int, default=1, help="clusters in parallel, about 8 cores each (default: 1)")
     add_option("--operators", type=int, choices=(3, 4, 5), help="default: 3 for an odd seed, 5 for an even one")
     add_option("--rate", type=int, default=1000, help="requests a second for each cluster (default: 1000)")
     add_option("--scenario", action="append", choices=SCENARIO_WEIGHTS, help="only this scenario; repeatable")

@@ -25,13 +25,21 @@
 
 struct control {
     int64_t clock_offset_s, sync_delay_us, is_stalled, is_full;
+    /* The first 8 bytes of a log entry. Its write blocks, before or after it reaches the disk, until they change. */
+    int64_t break_before, break_after;
+    /* The only field that the server writes. */
+    int64_t is_at_breakpoint;
+};
+
+struct entry_header {
+    int64_t prefix, position, time_ms;
 };
 
 struct undo_header {
     int64_t offset, file_size, length;
 };
 
-enum { SECTOR_BYTES = 512 };
+enum { SECTOR_BYTES = 512, MAX_ENTRY_AGE_S = 3600 };
 
 static struct control no_faults;
 static volatile struct control *control = &no_faults;
@@ -41,8 +49,8 @@ __attribute__((constructor)) static void map_control(void) {
     char path[PATH_MAX];
     control_directory = getenv("AUDIT_CONTROL");
     snprintf(path, sizeof path, "%s/control", control_directory);
-    int descriptor = open(path, O_RDONLY);
-    control = mmap(NULL, sizeof *control, PROT_READ, MAP_SHARED, descriptor, 0);
+    int descriptor = open(path, O_RDWR);
+    control = mmap(NULL, sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     if (control == MAP_FAILED) abort();
     close(descriptor);
     disk_directory = getenv("AUDIT_DISK");
@@ -120,18 +128,45 @@ static int prepare_write(int descriptor, size_t length, off_t offset) {
     return 0;
 }
 
-/* A synchronous write that meets a stall leaves random sectors written, so that a power loss then tears it. */
-static void tear_write(int descriptor, const char *data, size_t length, off_t offset) {
+static int is_synchronous(int descriptor) {
     struct stat status;
-    if (!control->is_stalled || !is_on_disk(descriptor, &status) || !(fcntl(descriptor, F_GETFL) & O_DSYNC)) return;
+    return is_on_disk(descriptor, &status) && fcntl(descriptor, F_GETFL) & O_DSYNC;
+}
+
+/* The time in a header distinguishes it from a payload that has the same 8 bytes. */
+static int contains_entry(const char *data, size_t length, int64_t prefix) {
+    struct entry_header header;
+    for (size_t start = 0; prefix && start + sizeof header <= length; start++) {
+        memcpy(&header, data + start, sizeof header);
+        if (header.prefix == prefix && llabs(header.time_ms / 1000 - time(NULL)) < MAX_ENTRY_AGE_S) return 1;
+    }
+    return 0;
+}
+
+static void wait_at_breakpoint(volatile int64_t *prefix) {
+    control->is_at_breakpoint = 1;
+    while (*prefix) usleep(200);
+}
+
+/* A synchronous write that blocks leaves random sectors written, so that a power loss then tears it. */
+static void tear_write(int descriptor, const char *data, size_t length, off_t offset) {
     for (size_t start = 0; start + SECTOR_BYTES <= length; start += SECTOR_BYTES) {
         if (random() & 1) syscall(SYS_pwrite64, descriptor, data + start, SECTOR_BYTES, offset + start);
     }
 }
 
 ssize_t pwrite64(int descriptor, const void *data, size_t length, off_t offset) {
-    tear_write(descriptor, data, length, offset);
-    return prepare_write(descriptor, length, offset) ?: syscall(SYS_pwrite64, descriptor, data, length, offset);
+    int should_break = contains_entry(data, length, control->break_before);
+    if ((should_break || control->is_stalled) && is_synchronous(descriptor)) {
+        tear_write(descriptor, data, length, offset);
+        if (should_break) wait_at_breakpoint(&control->break_before);
+    }
+    if (prepare_write(descriptor, length, offset)) return -1;
+    ssize_t written_count = syscall(SYS_pwrite64, descriptor, data, length, offset);
+    if (written_count > 0 && contains_entry(data, written_count, control->break_after) && is_synchronous(descriptor)) {
+        wait_at_breakpoint(&control->break_after);
+    }
+    return written_count;
 }
 
 ssize_t pwrite(int descriptor, const void *data, size_t length, off_t offset) {

@@ -6,10 +6,12 @@ import random
 import shutil
 import struct
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
-Control = Literal["clock_offset_s", "sync_delay_us", "is_stalled", "is_full"]
-_CONTROL_OFFSETS: dict[Control, int] = {"clock_offset_s": 0, "sync_delay_us": 8, "is_stalled": 16, "is_full": 24}
+Control = Literal[
+    "clock_offset_s", "sync_delay_us", "is_stalled", "is_full", "break_before", "break_after", "is_at_breakpoint"
+]
+_CONTROL_OFFSETS: dict[Control, int] = {control: 8 * index for index, control in enumerate(get_args(Control))}
 _UNDO_HEADER = struct.Struct("<qqq")
 
 
@@ -25,6 +27,10 @@ class Machine:
     def set_control(self, control: Control, value: int) -> None:
         with (self.control_directory / "control").open("r+b") as file:
             os.pwrite(file.fileno(), struct.pack("<q", value), _CONTROL_OFFSETS[control])
+
+    def get_control(self, control: Control) -> int:
+        content = (self.control_directory / "control").read_bytes()
+        return int(struct.unpack_from("<q", content, _CONTROL_OFFSETS[control])[0])
 
     def keep_unsynced_writes(self) -> None:
         for path in self.control_directory.glob("*.*"):

@@ -7,24 +7,24 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
-from typing import Literal, get_args
+from typing import get_args
 
 from audit.client.connection import Connection
+from audit.client.https import Json, request_json
 from audit.client.protocol import LoginStatus
-from audit.cluster.deployment import MAX_GENERATION
+from audit.cluster.deployment import GATEWAY_COUNT, MAX_GENERATION, SHARDS_PER_GATEWAY
 from audit.cluster.server import Server
-from audit.context import Context
+from audit.context import Context, StuckError
+from audit.faults.handoff_breakpoints import Breakpoint, Step, create_breakpoint
 from audit.faults.primitives import Fault, list_links
 from audit.faults.scenarios import Scenarios
 from audit.faults.upgrade_steps import UpgradeSteps
 from audit.faults.upgrades import GAP_LIMIT_S
-from audit.load.population import GUARD_ACCOUNT
+from audit.load.population import GUARD_ACCOUNT, MARKET_IDS
 
-Step = Literal["announced", "boundary", "blue_sealed", "green_sealed", "reported", "blue_committed", "green_active"]
-
-# Each step then lasts long enough for a fault to hit it. The gaps include this delay several times.
+# Keeps writes in flight at each step. The gaps include this delay several times.
 _SYNC_DELAY_US = 25_000
-# The time from green's SEAL until blue has its report.
+# The time for which blue cannot commit after green's report, before the fault begins.
 _REPORT_DELAY_S = 0.075
 _SLOWDOWN_LEAD_S = 0.4
 _FAULT_DURATION_S = 2
@@ -40,6 +40,7 @@ class HandoffCase:
     should_commit: bool | None = None
     # The active cluster loses its majority, so only the repair ends the gap.
     stops_trading: bool = False
+    green_operator_count: int = 3
 
     @property
     def name(self) -> str:
@@ -56,9 +57,9 @@ _CASES = [
     HandoffCase("partition_clusters", "boundary", False),
     HandoffCase("partition_clusters", "blue_sealed", False),
     HandoffCase("kill_registry", "announced", True),
-    HandoffCase("cancel", "boundary"),
+    HandoffCase("cancel", "boundary", False),
     HandoffCase("cancel", "blue_sealed", False),
-    HandoffCase("cancel", "green_sealed"),
+    HandoffCase("cancel", "green_sealed", False),
     HandoffCase("cancel", "reported", True),
     HandoffCase("partition_clusters", "reported", True, stops_trading=True),
     HandoffCase("kill_green", "reported", True, stops_trading=True),
@@ -69,6 +70,7 @@ _CASES = [
         for cluster in ("blue", "green")
         for step in get_args(Step)
     ),
+    *(HandoffCase("none", "boundary", True, green_operator_count=count) for count in (5, 3)),
 ]
 
 
@@ -76,6 +78,10 @@ def split_handoff_cases(pattern: str) -> list[list[HandoffCase]]:
     """Returns the cases whose name contains pattern, in groups that fit the ports of one deployment."""
     cases, group_size = [case for case in _CASES if pattern in case.name], MAX_GENERATION - 1
     return [cases[index : index + group_size] for index in range(0, len(cases), group_size)]
+
+
+def _is_retired_and_connected(status: Json) -> bool:
+    return (status.get("role"), status.get("connectedShardCount")) == ("RETIRED", GATEWAY_COUNT * SHARDS_PER_GATEWAY)
 
 
 class HandoffMatrix:
@@ -90,7 +96,7 @@ class HandoffMatrix:
     async def run_cases(self, cases: list[HandoffCase]) -> None:
         """After an abort, a second attempt with the same new cluster must succeed."""
         for case_number, case in enumerate(cases, 1):
-            await self._steps.start_green(3)
+            await self._steps.start_green(case.green_operator_count)
             if not await self._attempt_handoff(case):
                 await self._attempt_handoff(HandoffCase("none", "boundary", True))
             if self._history.violations:
@@ -104,16 +110,17 @@ class HandoffMatrix:
         self._history.faults[case.name] += 1
         self._history.log_event(f"fault {self._history.faults.total()}: {case.name}")
         start_s = time.monotonic()
+        step_end = create_breakpoint(self._deployment, case.step)
+        step_end.block_writes()
         # A divergent build needs the time to start and to import a fill.
         handoff_s = await self._steps.post_announcement(8 if case.fault == "diverge_green" else 2)
         async with contextlib.AsyncExitStack() as stack:
             fault = await self._prepare_fault(case.fault, stack)
-            await self._wait_for_step(case.step, handoff_s)
+            await self._wait_for_step(case.step, handoff_s, step_end)
             async with fault:
                 if case.step != "announced":
                     self._set_sync_delay([*self._deployment.operators, *self._steps.green], 0)
-                for server in self._deployment.operators:
-                    server.machine.set_control("is_stalled", 0)
+                step_end.release_writes()
                 if case.stops_trading:
                     await self._scenarios.check_outage("P6", _FAULT_DURATION_S)
                 else:
@@ -123,45 +130,40 @@ class HandoffMatrix:
             self._history.check_equal("upgrade", f"is_committed of case={case.name}", is_committed, case.should_commit)
         limit_s = float("inf") if case.stops_trading else GAP_LIMIT_S
         gap_s = self._scenarios.check_acknowledgment_gap("P9", start_s, limit_s)
-        self._history.measurements.append(f"case={case.name} is_committed={is_committed} gap_ms={gap_s * 1000:.0f}")
+        self._history.measurements.append(
+            f"case={case.name} is_committed={is_committed} gap_ms={gap_s * 1000:.0f}"
+            f" operators={len(self._deployment.operators)}->{len(self._steps.green)}"
+        )
         return is_committed
 
     @staticmethod
     def _set_sync_delay(servers: list[Server], delay_us: int) -> None:
-        """The delay is fixed, because a short random one would end a step before its fault begins."""
         for server in servers:
             server.machine.set_control("sync_delay_us", -delay_us)
 
-    async def _wait_for_step(self, step: Step, handoff_s: float) -> None:
-        if handoff_s - time.time() < _SLOWDOWN_LEAD_S:
-            raise RuntimeError(f"the machine is too slow to start a fault at step={step}")
-        blue, green = self._deployment.operators, self._steps.green
+    async def _wait_for_step(self, step: Step, handoff_s: float, step_end: Breakpoint) -> None:
         announcement_id = (await self._context.registry.fetch_last_cluster())["announcement"]["id"]
-        if step == "announced":
-            await self._wait_for_entry(blue, "ANNOUNCE", announcement_id)
-            return
-        await asyncio.sleep(handoff_s - time.time() - _SLOWDOWN_LEAD_S)
         if step == "boundary":
             await asyncio.sleep(handoff_s - time.time() - 0.005)
             return
-        self._set_sync_delay([*blue, *green], _SYNC_DELAY_US)
-        servers = blue if step in ("blue_sealed", "blue_committed") else green
-        kind = "COMMIT" if step in ("blue_committed", "green_active") else "SEAL"
-        if step == "reported":
-            await self._wait_for_entry(blue, "SEAL", announcement_id)
-            # Blue appends COMMIT, but cannot commit it before the fault has begun.
-            for server in blue:
-                server.machine.set_control("is_stalled", 1)
-        await self._wait_for_entry(servers, kind, announcement_id)
+        if step != "announced":
+            await asyncio.sleep(handoff_s - time.time() - _SLOWDOWN_LEAD_S)
+            self._set_sync_delay([*self._deployment.operators, *self._steps.green], _SYNC_DELAY_US)
+        async with self._context.require_completion("upgrade", f"step={step}"):
+            while not step_end.is_reached_by_majority():
+                if line := self._find_blue_log_line(f"Aborting announcementId={announcement_id} "):
+                    self._history.report_violation("upgrade", f"blue aborted before step={step}: {line}")
+                    raise StuckError
+                if step == "announced" and self._find_blue_log_line(f"ANNOUNCE of announcementId={announcement_id} "):
+                    return
+                await asyncio.sleep(0.001)
         if step == "reported":
             await asyncio.sleep(_REPORT_DELAY_S)
 
-    async def _wait_for_entry(self, servers: list[Server], kind: str, announcement_id: int) -> None:
-        """Follows the servers' logs, because their status is up to 100 ms old."""
-        line = f"Committed {kind} of announcementId={announcement_id} ".encode()
-        async with self._context.require_completion("upgrade", f"a committed entry of kind={kind}"):
-            while not any(line in server.log_path.read_bytes() for server in servers):
-                await asyncio.sleep(0.001)
+    def _find_blue_log_line(self, text: str) -> str | None:
+        """Returns the line from text on. An operator's status would be up to 100 ms old."""
+        logs = "".join(server.log_path.read_text() for server in self._deployment.operators)
+        return logs[logs.index(text) :].partition("\n")[0] if text in logs else None
 
     async def _prepare_fault(self, name: str, stack: contextlib.AsyncExitStack) -> AbstractAsyncContextManager[None]:
         """Does beforehand whatever takes time, so that entering the result starts the fault at once."""
@@ -211,13 +213,15 @@ class HandoffMatrix:
         async def send_requests() -> AsyncIterator[None]:
             for connection in connections:
                 connection.send_message(_ABORT_REQUEST_HEADER + struct.pack("<q", announcement_id))
+            # An operator answers with its status once it has recorded the request.
+            await asyncio.gather(*(connection.receive_message() for connection in connections))
             yield
 
         return send_requests()
 
     async def _check_restarted_blue(self) -> None:
         """Gateways that have forgotten green and reach only the restarted blue must get no login, which precedes every
-        request and read."""
+        request and private read, and no public read."""
         blue, gateways, injector = self._deployment.operators, self._deployment.gateways, self._injector
         async with injector.block_links(
             list_links([*blue, *gateways], [*self._steps.green, self._deployment.registry])
@@ -226,15 +230,17 @@ class HandoffMatrix:
                 pass
             async with self._context.require_completion("P6", "a retired cluster that gateways reach"):
                 for server in blue:
-                    while (status := await server.fetch_status()).get("role") != "RETIRED" or not status[
-                        "connectedShardCount"
-                    ]:
+                    while not _is_retired_and_connected(await server.fetch_status()):
                         await asyncio.sleep(0.1)
             with contextlib.closing(await self._open_gateway()) as connection:
                 reply = await connection.log_in(GUARD_ACCOUNT, self._deployment.derive_api_secret(GUARD_ACCOUNT), 0)
             self._history.check_equal(
                 "P6", "a login through the retired cluster", reply.status, LoginStatus.UNAVAILABLE
             )
+            for gateway in gateways:
+                path = f"/fapi/v1/premiumIndex?symbol=M{MARKET_IDS[0]}USDT"
+                response = await request_json(gateway.ports[1], path, tls=self._deployment.tls)
+                self._history.check_equal("P6", "a public read through the retired cluster", response.status, 503)
             await self._scenarios.check_outage("P6", 1)
         await self._context.wait_for_acknowledgment("after the retired cluster was restarted")
 

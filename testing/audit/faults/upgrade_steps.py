@@ -3,10 +3,15 @@
 import asyncio
 
 from audit.checks.settlement import check_forged_checkpoints
+from audit.client.https import Json
 from audit.client.registry import describe_announcement, sign_announcement, sign_approval
 from audit.cluster.deployment import EPOCH_S, format_hosts
 from audit.cluster.server import Server
 from audit.context import Context
+
+
+def _is_ready(status: Json) -> bool:
+    return bool(status) and status["handoff"]["hasReproducedDigest"] and not status["handoff"]["missingShardCount"]
 
 
 class UpgradeSteps:
@@ -33,9 +38,9 @@ class UpgradeSteps:
 
     async def wait_until_ready(self) -> None:
         await self._context.wait_until_healthy(self._deployment.servers)
-        async with self._context.require_completion("upgrade", "a digest that green has reproduced"):
+        async with self._context.require_completion("upgrade", "a new cluster that is ready"):
             for server in self.green:
-                while not (await server.fetch_status()).get("handoff", {}).get("hasReproducedDigest"):
+                while not _is_ready(await server.fetch_status()):
                     await asyncio.sleep(0.2)
 
     async def announce_handoff(self) -> float:
