@@ -25,11 +25,13 @@ import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The administrator's steps of an upgrade. Each blocks until it is done, and throws {@link UserInputException} if refused. */
 public final class Upgrade {
@@ -132,11 +134,45 @@ public final class Upgrade {
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         try {
             approveWithLocalKeys(candidate, announcement.id());
-            registry.postAnnouncement(SignedAnnouncement.signAnnouncement(announcement, key));
+            postUntilAnswered(SignedAnnouncement.signAnnouncement(announcement, key));
         } catch (RegistryException e) {
             throw new UserInputException("the registry did not accept the announcement: " + e.getMessage(), e);
         }
         return announcement.id();
+    }
+
+    /** A request without an answer may have taken effect, so it is repeated until its outcome is known. */
+    private void postUntilAnswered(SignedAnnouncement signed) {
+        repeatUntilAnswered(signed.announcement().id(), () -> {
+            try {
+                registry.postAnnouncement(signed);
+            } catch (RegistryRefusalException e) {
+                // The registry refuses the repeat of an announcement that has been aborted since.
+                if (registry.getClusters().records().stream()
+                        .noneMatch(record -> record.announcement().equals(signed.announcement()))) {
+                    throw e;
+                }
+            }
+            return signed;
+        });
+    }
+
+    private ClusterRecord readAnnouncementRecord(long announcementId) {
+        return repeatUntilAnswered(announcementId, registry::getClusters)
+                .findAnnouncement(announcementId)
+                .orElseThrow();
+    }
+
+    private static <T> T repeatUntilAnswered(long announcementId, Supplier<T> registryCall) {
+        String description = "the registry answers; announcementId=" + announcementId
+                + " may be in effect, which 'lucerna upgrade status' shows";
+        return Waits.waitForValue(description, LOGGING_TIMEOUT, () -> {
+            try {
+                return Optional.of(registryCall.get());
+            } catch (RegistryUnavailableException _) {
+                return Optional.empty();
+            }
+        });
     }
 
     /**
@@ -168,7 +204,7 @@ public final class Upgrade {
                             || isPendingBefore(latest, handoffEpoch)
                             || getAnnouncementState(id) == ClusterRecord.State.ABORTED);
             if (decided.isHandedOff() || decided.epoch() < handoffEpoch) {
-                return readHistory().findAnnouncement(id).orElseThrow().announcement();
+                return readAnnouncementRecord(id).announcement();
             }
         }
         throw new UserInputException("announcementCount=" + MAX_ANNOUNCEMENT_COUNT + " were aborted: "
@@ -223,7 +259,7 @@ public final class Upgrade {
 
     /** Returns the registry's record of an announcement. */
     public ClusterRecord.State getAnnouncementState(long announcementId) {
-        return readHistory().findAnnouncement(announcementId).orElseThrow().state();
+        return readAnnouncementRecord(announcementId).state();
     }
 
     /** Asks the old cluster to abort the pending handoff, and waits until the registry holds its ABORT certificate. */

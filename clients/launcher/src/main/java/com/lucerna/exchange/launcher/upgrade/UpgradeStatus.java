@@ -68,7 +68,7 @@ public record UpgradeStatus(
         long replayRate = getRate(greenLeader);
         long liveRate = getRate(blueLeader);
         String divergence = green.stream()
-                .filter(report -> report.execution().divergenceCount() > 0)
+                .filter(UpgradeStatus::hasDiverged)
                 .map(report -> String.join(" ", report.alarms()))
                 .findFirst()
                 .orElse("");
@@ -111,11 +111,10 @@ public record UpgradeStatus(
         }
         OperatorReport.Handoff progress =
                 greenLeader.map(OperatorReport::handoff).orElse(null);
-        long divergedCount = green.stream()
-                .filter(report -> report.execution().divergenceCount() > 0)
-                .count();
-        // If a majority has diverged, the build is at fault, even if it later reproduces an epoch with other inputs.
-        if (divergedCount > operatorCount / 2
+        long divergedCount = green.stream().filter(UpgradeStatus::hasDiverged).count();
+        // The operators require a leader and a majority that have never diverged.
+        if (2 * divergedCount >= operatorCount
+                || greenLeader.filter(UpgradeStatus::hasDiverged).isPresent()
                 || (divergedCount > 0 && (progress == null || !progress.hasReproducedDigest()))) {
             return Stage.DIVERGED;
         }
@@ -133,6 +132,10 @@ public record UpgradeStatus(
             return Stage.AWAITING_GATEWAYS;
         }
         return phase == HandoffPhase.ABORTED ? Stage.ABORTED : Stage.READY;
+    }
+
+    private static boolean hasDiverged(OperatorReport report) {
+        return report.execution().divergenceCount() > 0;
     }
 
     /** The announcement of a further cluster replaces the operator's own handoff, and requires such a checkpoint. */

@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -116,9 +117,7 @@ class UpgradeTest {
     @Test
     void cancelledAndMissedHandoffsLeaveTheOldClusterActive() {
         int blue = upgrade.findActiveGeneration();
-        waitUntilNothingIsAnnounced();
-        int green = upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
-                .generation();
+        int green = createAbsentCandidate();
 
         long cancelledId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
         assertThatThrownBy(() -> upgrade.retire(green)).hasMessageContaining("abort the handoff first");
@@ -149,9 +148,7 @@ class UpgradeTest {
 
     @Test
     void announcementThatReachesTheRegistryAfterItsEpochIsRepeated() {
-        waitUntilNothingIsAnnounced();
-        int green = upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
-                .generation();
+        int green = createAbsentCandidate();
         Registry registry = HttpRegistry.createClient(exchange.getDeployment());
         List<Long> postedEpochs = new ArrayList<>();
         InvocationHandler delayFirstAnnouncement = (_, method, arguments) -> {
@@ -166,15 +163,50 @@ class UpgradeTest {
             registry.postAnnouncement(signed);
             return null;
         };
-        var slowRegistry = (Registry) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Registry.class}, delayFirstAnnouncement);
 
-        Announcement accepted = new Upgrade(cluster, slowRegistry).announceForEarliestEpoch(green);
+        Announcement accepted = createUpgrade(delayFirstAnnouncement).announceForEarliestEpoch(green);
 
         assertThat(accepted.handoffEpoch()).isEqualTo(postedEpochs.getLast()).isGreaterThan(postedEpochs.getFirst());
         waitUntilNothingIsAnnounced();
         assertThat(upgrade.getAnnouncementState(accepted.id())).isEqualTo(ClusterRecord.State.ABORTED);
         upgrade.retire(green);
+    }
+
+    @Test
+    void announcementSucceedsAlthoughAnswersOfTheRegistryAreLost() {
+        int green = createAbsentCandidate();
+        Registry registry = HttpRegistry.createClient(exchange.getDeployment());
+        List<String> callsSincePost = new ArrayList<>();
+        InvocationHandler loseEverySecondAnswer = (_, method, arguments) -> {
+            Object answer = method.invoke(registry, arguments);
+            if (!callsSincePost.isEmpty() || method.getName().equals("postAnnouncement")) {
+                callsSincePost.add(method.getName());
+            }
+            if (callsSincePost.size() % 2 == 1) {
+                throw new RegistryUnavailableException("the answer to method=" + method.getName() + " was lost");
+            }
+            return answer;
+        };
+        Upgrade lossyUpgrade = createUpgrade(loseEverySecondAnswer);
+
+        long announcementId = lossyUpgrade.announce(green, readLeaderReport().epoch() + 1000);
+
+        assertThat(lossyUpgrade.getAnnouncementState(announcementId)).isEqualTo(ClusterRecord.State.PENDING);
+        assertThat(callsSincePost)
+                .containsExactly("postAnnouncement", "postAnnouncement", "getClusters", "getClusters");
+        upgrade.abort();
+        upgrade.retire(green);
+    }
+
+    private static int createAbsentCandidate() {
+        waitUntilNothingIsAnnounced();
+        return upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
+                .generation();
+    }
+
+    private static Upgrade createUpgrade(InvocationHandler registryHandler) {
+        return new Upgrade(cluster, (Registry) Proxy.newProxyInstance(
+                Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, registryHandler));
     }
 
     @Test
