@@ -14,12 +14,17 @@ public final class OperatorSelector implements FeedSourceSelector {
     private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(100);
     private static final int STABLE_SAMPLE_COUNT = 50;
 
+    /** The standby may become the leader. Leaving it at once would put TLS handshakes into the handoff's gap. */
+    private static final long MIN_STANDBY_USE_NS = MILLISECONDS.toNanos(1000);
+
     private final ClusterLinks cluster;
     private ClusterLinks.@Nullable Operator operator;
     private ClusterLinks.@Nullable Operator standby;
     private ClusterLinks.@Nullable Operator balanced;
     private int stableSampleCount;
     private long lastSampleNs;
+    private boolean isUsingStandby;
+    private long handoffNs;
 
     public OperatorSelector(ClusterLinks cluster) {
         this.cluster = cluster;
@@ -28,8 +33,15 @@ public final class OperatorSelector implements FeedSourceSelector {
     @Override
     public @Nullable FeedSource selectSource(boolean isWorking, long nowNs) {
         if (standby != null && standby.orderLink().getIdentity().generation() == cluster.getGeneration()) {
-            operator = cluster.selectFeedOperator(standby, /* isCurrentWorking= */ true);
-        } else {
+            operator = standby;
+            isUsingStandby = true;
+            handoffNs = nowNs;
+        }
+        isUsingStandby = isUsingStandby
+                && nowNs - handoffNs < MIN_STANDBY_USE_NS
+                && operator != null
+                && operator.orderLink().isResponsive(nowNs);
+        if (!isUsingStandby) {
             operator = cluster.selectFeedOperator(operator, isWorking);
         }
         standby = cluster.selectStandbyOperator(standby);

@@ -155,7 +155,7 @@ final class OperatorServer {
         writerLoop.start(log.getWriterAgent());
         backgroundLoop.start(log.getBackgroundAgent());
         node.getAgents().forEach((role, agent) -> getLoop(role).start(agent));
-        WarmUp.startClassLoading();
+        WarmUp.startLeaderWarmUp();
         return telemetry;
     }
 

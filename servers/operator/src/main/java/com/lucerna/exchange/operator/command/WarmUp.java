@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.command;
 
 import com.lucerna.exchange.engine.factory.Engines;
+import com.lucerna.exchange.operator.sequencer.InputWarmUp;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -29,8 +30,11 @@ final class WarmUp {
         startThread(Engines::warmUpCompiler);
     }
 
-    static void startClassLoading() {
-        startThread(WarmUp::loadClasses);
+    static void startLeaderWarmUp() {
+        startThread(() -> {
+            loadClasses();
+            InputWarmUp.queueSyntheticInputs();
+        });
     }
 
     /** Does nothing with {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency. */

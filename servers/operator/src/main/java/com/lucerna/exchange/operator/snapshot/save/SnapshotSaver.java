@@ -11,6 +11,7 @@ import com.lucerna.exchange.operator.snapshot.peer.SnapshotDraft;
 import com.lucerna.exchange.operator.snapshot.store.Pacer;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.volume.VolumeFile;
@@ -37,6 +38,9 @@ public final class SnapshotSaver {
 
     private static final long EXPEDITED_BYTES_PER_SECOND = 250 * Pacer.BYTES_PER_MIB;
 
+    /** A save that began at SEAL would take CPUs and the disk from the handoff, for which all clients wait. */
+    private static final long HANDOFF_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final NanoClock clock;
     private final SnapshotSettings settings;
     private final SnapshotStore store;
@@ -44,6 +48,8 @@ public final class SnapshotSaver {
     private final Certifier certifier;
     private final Gauge savingGauge;
     private final ExpandableArrayBuffer chunkBuffer = new ExpandableArrayBuffer();
+    private @Nullable FrozenEpoch delayedEpoch;
+    private long delayEndNs;
     private @Nullable Save save;
     /** The chunk in {@link #chunkBuffer}, of which {@link #writtenBytes} are written. */
     private @Nullable ChunkDescriptor chunk;
@@ -69,7 +75,7 @@ public final class SnapshotSaver {
     }
 
     public boolean isSaving() {
-        return save != null;
+        return save != null || delayedEpoch != null;
     }
 
     public List<SnapshotDraft> listDrafts() {
@@ -94,11 +100,23 @@ public final class SnapshotSaver {
     }
 
     public boolean isBlockDue() {
-        return save != null && save.pacer().isReady();
+        return save == null
+                ? delayedEpoch != null && clock.nanoTime() - delayEndNs >= 0
+                : save.pacer().isReady();
     }
 
     public void startSave(FrozenEpoch epoch) {
         abandonSave();
+        if (epoch.cluster().copyState().getPhase() == HandoffPhase.SEALED) {
+            delayedEpoch = epoch;
+            delayEndNs = clock.nanoTime() + HANDOFF_DELAY_NS;
+        } else {
+            openSave(epoch);
+        }
+    }
+
+    private void openSave(FrozenEpoch epoch) {
+        delayedEpoch = null;
         try {
             var pacer = new Pacer(clock, chooseBytesPerSecond(epoch.cluster().copyState()));
             save = new Save(
@@ -117,6 +135,9 @@ public final class SnapshotSaver {
 
     /** Writes the next block, after encoding its chunk, or finishes. An I/O error abandons the save; the next epoch tries again. */
     public void saveNextBlock() {
+        if (delayedEpoch != null) {
+            openSave(delayedEpoch);
+        }
         Save current = Objects.requireNonNull(save);
         try {
             if (chunk == null || writtenBytes == chunk.length()) {
@@ -146,6 +167,10 @@ public final class SnapshotSaver {
     }
 
     public void abandonSave() {
+        if (delayedEpoch != null) {
+            delayedEpoch.engine().close();
+            delayedEpoch = null;
+        }
         if (save != null) {
             Save abandoned = save;
             save = null;
