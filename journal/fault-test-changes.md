@@ -126,7 +126,7 @@ existed then. Its verdicts are model-labelled. The two repairs are its own, and 
 Both repairs can fail. `CatchUpTargetTest` does when each save renews the wait again, and the commit check reports the
 revoked commits of `RollbackTest` when their exemption is removed.
 
-## Bounds of the true time
+## Bounds of the true time, funding and the fund's reserve
 
 | Change | Verdict |
 | --- | --- |
@@ -141,3 +141,6 @@ It shifted the simulator's random draws, which exposed two tests that depended o
 | --- | --- |
 | `ClockJumpTest` accepts an alarm with `offsetMs=-3600000` | As strict: that is the exact offset, which the prefix `-359` excluded. The number of digits is now checked too |
 | `CatchUpTargetTest` slows the restarted follower's snapshot disk for 5 s | As strict: every assertion is unchanged. Its precondition was a race between the follower's load and the leader's status. It still fails when each save renews the wait |
+
+| `LimitsTest` applies five funding rates in place of six | As strict: the sixth did nothing. `FundingLimitTest` requires its refusal |
+| `SolvencyScenarioTest.haircutIsProportionalToTheGains` has a fund of 2,000 in place of 500 | The same haircuts: a quarter of the fund pays |

@@ -51,6 +51,35 @@ sold to a colluder at the band's edge, which moved 5,000 out while it could with
 | Keep the ratio of equity to collateral | At 50x it allows a loss of 0.02% of a live position, which is less than the taker fee |
 | Without full collateral, lose at most the maintenance margin that the fill frees; add that margin to the collateral | Chosen. A round trip cannot go below the stale notional. Positions opened earlier can still pass on their maintenance margin, once |
 
+## One person on both sides of a gap
+
+A is long and B short at full leverage. A gap beyond the margin leaves A a deficit, which the fund pays, and B keeps the whole gain. With
+enough size one gap took the whole fund. The exchange cannot tell A and B from two traders, and while an account can lose no
+more than its equity, somebody pays. So the profit can be bounded but not removed.
+
+| Option | Verdict |
+| --- | --- |
+| Cut the bankrupt account's counterparty first | A and B open through third parties, and B can hold enough cash to rank last |
+| Cut gains first, and use the fund last | Every bankruptcy would charge the winners, and the fund would insure nobody |
+| Cover an account up to the fees that it has paid | The exchange loses nothing, but the winners pay nearly every deficit |
+| A budget for each market | Under cross margin a trader chooses the market in which the deficit shows, and so collects up to 256 budgets |
+| A budget for each gain hold | One crash has many holds |
+| A quarter of the fund in a day, and the rest from that move's gains | Chosen. More size then mostly cuts the colluders' own gain, and three quarters remain for the next day |
+
+In `InsuranceReserveTest` a deficit of 40,000 took all 16,000 of the fund, and now takes 4,000. The price is that honest winners are
+cut sooner in a large crash, and still share a colluder's deficit in proportion to their gains. The quarter is a judgment. Days are
+fixed, so two gaps around midnight can take 44%. The reserve still pays when no gain is left, so solvency is unchanged.
+
+## Funding without an end
+
+The funding index stopped silently at a quarter of the highest price, and `SettleFunding` then answered OK. The bound kept payments
+within int64, but a payment depends only on the index's change since the position last settled, and each scan settles all positions.
+
+| Option | Verdict |
+| --- | --- |
+| Subtract a base from the index from time to time | It must rewrite every position at once, or keep two bases |
+| Let the index wrap around, and bound the change since the last completed scan | Chosen. Two fields for each market, and no change to a fill. A scheduled rate waits, and a command is refused |
+
 ## Cost
 
 `benchmark stress` liquidates 20,000 accounts in the same 945 batches as before. In four pairs of runs at a load average of 70 to

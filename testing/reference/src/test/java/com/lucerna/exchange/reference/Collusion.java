@@ -110,6 +110,39 @@ final class Collusion implements AutoCloseable {
         assertThat(driver.queryAccount(DEPOSITOR_ID).withdrawable()).isEqualTo(DEPOSIT);
     }
 
+    /** Opens the largest opposite positions, lets the index gap, and bids for the liquidations. It takes no time. */
+    void straddleGap() {
+        int marketId = draws.pickElement(MARKET_IDS);
+        int makerId = draws.pickElement(colluderIds);
+        boolean isLong = draws.drawChance(0.5);
+        colluderIds.forEach(id -> driver.depositCash(id, DEPOSIT * draws.pickOne(1, 100)));
+        tradeMostLots(marketId, draws.pickElement(colluderIds), makerId, isLong ? Side.BUY : Side.SELL, 0);
+        colluderIds.forEach(id -> driver.sendCommand(id, Commands.encodeMassCancel(0, SideFilter.BOTH)));
+
+        Side direction = isLong ? Side.SELL : Side.BUY;
+        double gapFraction = draws.pickOne(0.01, 0.1, 0.5);
+        long priceTicks = indexTicks.merge(
+                marketId, 0L, (ticks, _) -> Math.clamp(offsetPrice(ticks, direction, gapFraction), 1L, 400_000L));
+        for (long lots = 1 << 24; lots > 0; lots /= 2) {
+            placeOrder(
+                    makerId,
+                    marketId,
+                    isLong ? Side.BUY : Side.SELL,
+                    lots,
+                    offsetPrice(priceTicks, direction, gapFraction / 2),
+                    TimeInForce.GTC);
+        }
+        sendOrders();
+        reportPrices();
+        colluderIds.forEach(this::withdrawMost);
+        driver.drainPendingWork();
+        driver.takeOutputs();
+    }
+
+    long getFundCash() {
+        return driver.queryAccount(Limits.INSURANCE_ACCOUNT_ID).cash();
+    }
+
     /** Settles the markets at their index, and checks that each account can then withdraw all of its cash. */
     void settleAndWithdraw() {
         indexTicks.forEach(

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CollusionTest {
     private static final long SEED_COUNT = Long.getLong("seedCount", 200);
     private static final int ACTION_COUNT = 150;
+    private static final int GAP_COUNT = 12;
     /** The unsettled funding of each of the 8 positions is rounded up. */
     private static final int FUNDING_ROUNDING_UNITS = 8;
 
@@ -45,6 +46,27 @@ final class CollusionTest {
                         })
                         .as("seed=%d", seed)
                         .doesNotThrowAnyException());
+    }
+
+    @Test
+    void gapsOfOneDayGiveColludersAtMostAQuarterOfTheFund() {
+        assertThat(streamSeeds().filter(seed -> takesOverAQuarterOfTheFund(seed, RulesVersion.CURRENT)))
+                .isEmpty();
+        assertThat(streamSeeds()
+                        .filter(seed -> takesOverAQuarterOfTheFund(seed, 2))
+                        .count())
+                .as("seeds that succeed under rules version 2")
+                .isGreaterThan(SEED_COUNT / 10);
+    }
+
+    private static boolean takesOverAQuarterOfTheFund(long seed, int rulesVersion) {
+        try (var collusion = new Collusion(seed, rulesVersion, /* actsDuringGrace= */ false)) {
+            long maxProfit = collusion.getFundCash() / 4;
+            for (int index = 0; index < GAP_COUNT && collusion.computeProfit() <= maxProfit; index++) {
+                collusion.straddleGap();
+            }
+            return collusion.computeProfit() > maxProfit;
+        }
     }
 
     private static boolean findsProfit(long seed, int rulesVersion, boolean actsDuringGrace) {

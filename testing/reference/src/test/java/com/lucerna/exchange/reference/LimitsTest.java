@@ -270,7 +270,7 @@ final class LimitsTest extends ScenarioSupport {
 
         prices.replaceAll((_, _) -> 1L);
         driver.administerExchange(Commands.encodeMarketMode(0, MarketMode.HALTED));
-        driver.administerExchange(Collections.nCopies(6, Commands.encodeSettleFunding(0, 50_000_000))
+        driver.administerExchange(Collections.nCopies(5, Commands.encodeSettleFunding(0, 50_000_000))
                 .toArray(EncodedMessage[]::new));
         driver.sendCommand(ORACLE, Commands.encodePriceReport(prices));
         driver.administerExchange(Commands.encodeMarketMode(0, MarketMode.OPEN));

@@ -239,7 +239,10 @@ final class WarmUpHistory {
     }
 
     private void addLogin(int keyId) {
-        inputs.end(inputs.begin(new LoginInputEncoder()).keyId(keyId).connectionNumber(1));
+        inputs.end(inputs.begin(new LoginInputEncoder())
+                .keyId(keyId)
+                .slot(keyId % 4 == 0 ? Limits.FIRST_WEB_SLOT : 0)
+                .connectionNumber(1));
     }
 
     private void addDeposit(int accountId, long amount) {

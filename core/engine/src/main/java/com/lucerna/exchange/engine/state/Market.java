@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.state;
 
 import com.lucerna.exchange.engine.memory.BinomialHeap;
+import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -115,6 +116,14 @@ public final class Market {
      */
     public long getFundingScheduleStartMs() {
         return MarketRecord.NEXT_FUNDING_TIME_MS.get(record) - 2 * MarketRecord.FUNDING_INTERVAL_MS.get(record);
+    }
+
+    /** Sets a field, and makes the market writable only if that changes it. */
+    public void updateField(Field.Int64 field, long value) {
+        if (field.get(record) != value) {
+            prepareWrite();
+            field.set(record, value);
+        }
     }
 
     public boolean isFresh(long timeMs, long nowMs) {

@@ -75,8 +75,14 @@ public final class MarketRecord {
     /** The same since the last scanning phase began. */
     public static final Field.Int64 SCAN_DRIFT = LAYOUT.addInt64("scanDrift");
 
-    public static final RecordCodec CODEC =
-            new RecordCodec(LAYOUT.getFields()).introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT);
+    /** The sum of the absolute changes of the funding index that a position may not have settled. */
+    public static final Field.Int64 UNSETTLED_FUNDING = LAYOUT.addInt64("unsettledFunding");
+
+    /** That sum since the last scanning phase began. */
+    public static final Field.Int64 SCAN_FUNDING = LAYOUT.addInt64("scanFunding");
+
+    public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);
 

@@ -217,10 +217,7 @@ final class Administration {
             return ResultCode.UNKNOWN_MARKET;
         }
         checkRange(SettleFundingDecoder.ratePpbId(), command.ratePpb(), -MAX_FUNDING_RATE_PPB, MAX_FUNDING_RATE_PPB);
-        for (Market market : markets) {
-            funding.applyRate(market, command.ratePpb());
-        }
-        return ResultCode.OK;
+        return funding.settleFunding(markets, command.ratePpb());
     }
 
     private ResultCode setEpochSchedule(SetEpochScheduleDecoder command) {

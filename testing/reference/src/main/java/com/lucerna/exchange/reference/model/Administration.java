@@ -114,6 +114,11 @@ final class Administration {
             case SettleFundingDecoder command -> {
                 List<Market> markets = state.selectMarkets(command.marketId());
                 checkRange(SettleFundingDecoder.ratePpbId(), command.ratePpb(), -50_000_000, 50_000_000);
+                require(
+                        state.solvency.deficit <= ExchangeState.BALANCE_LIMIT
+                                && markets.stream()
+                                        .allMatch(market -> pricing.hasRoomForFunding(market, command.ratePpb())),
+                        ResultCode.LIMIT_EXCEEDED);
                 markets.forEach(market -> pricing.applyFundingRate(market, command.ratePpb()));
             }
             case SetEpochScheduleDecoder command -> {

@@ -41,6 +41,8 @@ final class Market {
     long basisMilliTicks;
     long lastSampleSecond;
     long fundingIndex;
+    long unsettledFunding;
+    long scanFunding;
     long fundingRatePpb;
     long fundingDust;
     long nextFundingTimeMs;

@@ -193,15 +193,29 @@ final class Pricing {
                 if (state.hasRules(RulesVersion.V3)) {
                     maxRatePpb = Math.min(maxRatePpb, 250L * market.getMinMarginPpm());
                 }
-                applyFundingRate(market, Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb));
+                long clampedRatePpb = Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb);
+                if (!hasRoomForFunding(market, clampedRatePpb)) {
+                    continue;
+                }
+                applyFundingRate(market, clampedRatePpb);
             }
             startFundingInterval(market);
         }
     }
 
+    boolean hasRoomForFunding(Market market, long ratePpb) {
+        return market.unsettledFunding + Math.abs(market.indexTicks * ratePpb)
+                <= market.maxPriceTicks * MAX_CUMULATIVE_RATE_PPB;
+    }
+
     void applyFundingRate(Market market, long ratePpb) {
-        long fundingIndex = Math.addExact(market.fundingIndex, Math.multiplyExact(market.indexTicks, ratePpb));
-        if (market.indexTicks != 0 && Math.abs(fundingIndex) <= market.maxPriceTicks * MAX_CUMULATIVE_RATE_PPB) {
+        long change = Math.multiplyExact(market.indexTicks, ratePpb);
+        long fundingIndex = market.fundingIndex + change;
+        boolean wrapsAround = state.hasRules(RulesVersion.V3);
+        if (market.indexTicks != 0
+                && (wrapsAround || Math.abs(fundingIndex) <= market.maxPriceTicks * MAX_CUMULATIVE_RATE_PPB)) {
+            market.unsettledFunding += wrapsAround ? Math.abs(change) : 0;
+            market.scanFunding += wrapsAround ? Math.abs(change) : 0;
             state.solvency.recordMove(market, market.fundingIndex - fundingIndex);
             market.fundingIndex = fundingIndex;
             market.fundingRatePpb = ratePpb;

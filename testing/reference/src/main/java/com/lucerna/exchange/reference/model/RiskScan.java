@@ -86,6 +86,12 @@ final class RiskScan {
         phase = phase == Phase.MEASURING || phase == Phase.COLLECTING ? Phase.RANKING : phase;
         scanDeficit = 0;
         state.solvency.deficit = 0;
+        state.solvency.fundReserve = 0;
+        state.solvency.reserveDay = 0;
+        state.markets.values().forEach(market -> {
+            market.unsettledFunding = 0;
+            market.scanFunding = 0;
+        });
         state.solvency.beginScan();
         state.solvency.endHold();
         state.markets.values().stream().filter(Market::isRetired).forEach(market -> market.mode = MarketMode.HALTED);
@@ -96,12 +102,15 @@ final class RiskScan {
         if (phase == Phase.SCANNING) {
             endScanning();
         } else if (phase == Phase.MEASURING) {
+            long releasedReserve = gainTotal > 0 ? 0 : Math.min(state.solvency.fundReserve, computeShortfall());
+            state.solvency.fundReserve -= releasedReserve;
             long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
             ledger.chargeHaircut(state.feeAccount, feePayment);
-            phase = gainTotal > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
+            phase = gainTotal > 0 || releasedReserve > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             state.isScanRequested = false;
+            state.markets.values().forEach(market -> market.scanFunding = 0);
             state.solvency.beginScan();
             phase = Phase.SCANNING;
         }
@@ -113,6 +122,7 @@ final class RiskScan {
         scanDeficit = 0;
         gainTotal = 0;
         for (Market market : state.markets.values()) {
+            market.unsettledFunding = market.scanFunding;
             market.getDeleverageQueue(Side.BUY).clear();
             market.getDeleverageQueue(Side.SELL).clear();
             if (!market.requestedQueues.isEmpty()) {
@@ -136,7 +146,7 @@ final class RiskScan {
     }
 
     private long computeShortfall() {
-        return Math.max(0, state.solvency.deficit - state.fund.cash);
+        return Math.max(0, state.solvency.deficit - state.solvency.computeCover());
     }
 
     private void cutGain(Account account) {

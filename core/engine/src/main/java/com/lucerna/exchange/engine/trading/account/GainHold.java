@@ -1,7 +1,6 @@
 package com.lucerna.exchange.engine.trading.account;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.Arithmetic;
@@ -117,7 +116,7 @@ public final class GainHold {
     public void beginScan() {
         GlobalRecord.HOLD_STAGE.set(global, Math.min(GlobalRecord.HOLD_STAGE.get(global), UNTIL_THIS_SCAN));
         for (Market market : state.markets.getListedMarkets()) {
-            setDrift(market, MarketRecord.SCAN_DRIFT, 0);
+            market.updateField(MarketRecord.SCAN_DRIFT, 0);
         }
     }
 
@@ -128,7 +127,7 @@ public final class GainHold {
         }
         GlobalRecord.HOLD_STAGE.set(global, NO_HOLD);
         for (Market market : state.markets.getListedMarkets()) {
-            setDrift(market, MarketRecord.DRIFT, MarketRecord.SCAN_DRIFT.get(market.record));
+            market.updateField(MarketRecord.DRIFT, MarketRecord.SCAN_DRIFT.get(market.record));
         }
     }
 
@@ -148,12 +147,5 @@ public final class GainHold {
 
     private static long computeDriftValue(Market market, int lots) {
         return Arithmetic.scalePpbUp(lots * market.unit, MarketRecord.DRIFT.get(market.record));
-    }
-
-    private static void setDrift(Market market, Field.Int64 field, long drift) {
-        if (field.get(market.record) != drift) {
-            market.prepareWrite();
-            field.set(market.record, drift);
-        }
     }
 }

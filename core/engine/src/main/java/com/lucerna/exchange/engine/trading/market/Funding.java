@@ -3,13 +3,17 @@ package com.lucerna.exchange.engine.trading.market;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import java.util.Arrays;
 
 /** Samples premiums and advances each market's funding index. Positions settle lazily, in {@code Ledger}. */
 public final class Funding {
@@ -56,7 +60,11 @@ public final class Funding {
             long dueTimeMs = MarketRecord.NEXT_FUNDING_TIME_MS.get(market.record);
             if (dueTimeMs != 0 && dueTimeMs <= earliestMs) {
                 if (MarketRecord.PREMIUM_COUNT.get(market.record) > 0 && market.isLive(state.getSteadyMs())) {
-                    applyRate(market, computeRatePpb(market));
+                    long ratePpb = computeRatePpb(market);
+                    if (exceedsUnsettledLimit(market, ratePpb)) {
+                        continue;
+                    }
+                    applyRate(market, ratePpb);
                 }
                 restartInterval(market);
             } else if (latestMs < market.getFundingScheduleStartMs()) {
@@ -77,15 +85,42 @@ public final class Funding {
         MarketRecord.PREMIUM_COUNT.set(market.record, 0);
     }
 
-    public void applyRate(Market market, long ratePpb) {
+    /** Applies the administrator's rate in all of {@code markets} or in none. */
+    public ResultCode settleFunding(Market[] markets, long ratePpb) {
+        // A market that is not live liquidates nobody, so only this check bounds the debts that its funding creates.
+        if (GlobalRecord.DEFICIT.get(state.global) > EngineLimits.BALANCE_LIMIT
+                || Arrays.stream(markets).anyMatch(market -> exceedsUnsettledLimit(market, ratePpb))) {
+            return ResultCode.LIMIT_EXCEEDED;
+        }
+        for (Market market : markets) {
+            applyRate(market, ratePpb);
+        }
+        return ResultCode.OK;
+    }
+
+    /** Returns whether the rate must wait until a risk scan has settled the earlier ones, so that no payment overflows. */
+    private boolean exceedsUnsettledLimit(Market market, long ratePpb) {
+        long change = Math.abs(MarketRecord.INDEX_PRICE_TICKS.get(market.record) * ratePpb);
+        return state.hasRules(RulesVersion.V3)
+                && MarketRecord.UNSETTLED_FUNDING.get(market.record) + change > getIndexLimit(market);
+    }
+
+    private static long getIndexLimit(Market market) {
+        return MarketRecord.MAX_PRICE_TICKS.get(market.record) * MAX_INDEX_PER_PRICE_TICK;
+    }
+
+    private void applyRate(Market market, long ratePpb) {
         long indexTicks = MarketRecord.INDEX_PRICE_TICKS.get(market.record);
+        // The index may wrap around, because payments use only its differences.
         long fundingIndex = MarketRecord.FUNDING_INDEX.get(market.record) + indexTicks * ratePpb;
-        if (indexTicks == 0
-                || Math.abs(fundingIndex)
-                        > MarketRecord.MAX_PRICE_TICKS.get(market.record) * MAX_INDEX_PER_PRICE_TICK) {
+        if (indexTicks == 0 || (!state.hasRules(RulesVersion.V3) && Math.abs(fundingIndex) > getIndexLimit(market))) {
             return;
         }
         market.prepareWrite();
+        if (state.hasRules(RulesVersion.V3)) {
+            MarketRecord.UNSETTLED_FUNDING.add(market.record, Math.abs(indexTicks * ratePpb));
+            MarketRecord.SCAN_FUNDING.add(market.record, Math.abs(indexTicks * ratePpb));
+        }
         hold.recordMove(market, -indexTicks * ratePpb);
         state.markets.setFundingIndex(market, fundingIndex);
         MarketRecord.FUNDING_RATE_PPB.set(market.record, ratePpb);

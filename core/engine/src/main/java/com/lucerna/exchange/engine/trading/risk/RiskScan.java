@@ -113,7 +113,7 @@ public final class RiskScan {
     private void endPhase(int phase) {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
-            case MEASURING -> haircut.hasGains() || haircut.collectFromFees() ? COLLECTING : IDLE;
+            case MEASURING -> haircut.hasGains() || haircut.collectFromExchange() ? COLLECTING : IDLE;
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);
@@ -127,6 +127,7 @@ public final class RiskScan {
                 market.prepareWrite();
                 MarketRecord.REQUESTED_QUEUES.set(market.record, 0);
             }
+            market.updateField(MarketRecord.SCAN_FUNDING, 0);
         }
         hold.beginScan();
         return SCANNING;
@@ -138,6 +139,10 @@ public final class RiskScan {
         GlobalRecord.RANKING_NUMBER.add(global, 1);
         haircut.endScan();
         modes.delistSettledMarkets();
+        for (Market market : state.markets.getListedMarkets()) {
+            market.updateField(MarketRecord.UNSETTLED_FUNDING, MarketRecord.SCAN_FUNDING.get(market.record));
+        }
+
         for (Market market : state.markets.getListedMarkets()) {
             if (MarketRecord.REQUESTED_QUEUES.get(market.record) != 0) {
                 return RANKING;
