@@ -117,6 +117,18 @@ class OutcomeTest {
     }
 
     @Test
+    void sendsTheTimeAtOnceWhenTheLeadersHasMovedByASecond() {
+        fixture.leader.clockStepMs = 600;
+        fixture.leader.sendStatus();
+        assertThat(client.takeReceived()).isEmpty();
+
+        fixture.leader.clockStepMs = 1_200;
+        fixture.leader.sendStatus();
+        fixture.advance(1);
+        assertThat(client.takeReceived()).containsExactly("heartbeat");
+    }
+
+    @Test
     void neverRefusesAResendFromAnEarlierConnection() {
         fixture.leader.isFrozen = true;
         fixture.advance(900);

@@ -66,7 +66,7 @@ final class ShardFixture {
         for (int generation = 1; generation <= 2; generation++) {
             List<ClusterEndpoints.OperatorEndpoints> endpoints = new ArrayList<>();
             for (int operatorId = 0; operatorId < 3; operatorId++) {
-                var operator = new TestOperator(network, generation, operatorId);
+                var operator = new TestOperator(network, generation, operatorId, () -> nowMs);
                 operator.role = generation == 1 ? OperatorRole.FOLLOWER : OperatorRole.STANDBY;
                 operators.add(operator);
                 endpoints.add(operator.endpoints);

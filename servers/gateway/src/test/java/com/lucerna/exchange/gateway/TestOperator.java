@@ -30,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochClock;
 
 /** The order port of an operator. It records what it receives; the test decides what it answers. */
 final class TestOperator {
@@ -40,14 +41,19 @@ final class TestOperator {
     Admission admission = Admission.ALL;
     long term = 1;
     long position = 10;
+    long clockStepMs;
     boolean isFrozen;
     MemoryLink orderLink;
     long lastLoginId;
     int workCount;
+    private final EpochClock clock;
+
     private final List<String> received = new ArrayList<>();
     private final List<Long> queryIds = new ArrayList<>();
 
-    TestOperator(MemoryNetwork network, int generation, int operatorId) {
+    TestOperator(MemoryNetwork network, int generation, int operatorId, EpochClock clock) {
+        this.clock = clock;
+
         this.generation = generation;
         String host = "operator-" + generation + "-" + operatorId;
         endpoints = new ClusterEndpoints.OperatorEndpoints(
@@ -74,7 +80,7 @@ final class TestOperator {
                         .role(role)
                         .admission(admission)
                         .verifiedPosition(position)
-                        .timeMs(1_000_000));
+                        .timeMs(1_000_000 + clockStepMs + clock.time()));
         orderLink.deliver(status);
         feedPort.broadcast(status);
     }

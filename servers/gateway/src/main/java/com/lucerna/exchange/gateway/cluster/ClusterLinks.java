@@ -67,6 +67,7 @@ public final class ClusterLinks {
     private int retiredGeneration;
     private long lastLeaderContactNs;
     private int timeStepCount;
+    private long offsetAtLastStepMs;
     private long leaderTimeMs;
     private long leaderTimeReceiveNs;
     private long nextDirectoryPollNs;
@@ -306,8 +307,11 @@ public final class ClusterLinks {
             dropLeader(source);
             return;
         }
-        if (leaderTimeMs != 0 && Math.abs(source.getTimeMs() - getLogTimeMs()) >= MIN_TIME_STEP_MS) {
-            timeStepCount++;
+        long offsetMs =
+                source.getTimeMs() - NANOSECONDS.toMillis(context.clock().nanoTime());
+        if (Math.abs(offsetMs - offsetAtLastStepMs) >= MIN_TIME_STEP_MS) {
+            offsetAtLastStepMs = offsetMs;
+            timeStepCount += leaderTimeMs == 0 ? 0 : 1;
         }
         leaderTimeMs = source.getTimeMs();
         leaderTimeReceiveNs = context.clock().nanoTime();
