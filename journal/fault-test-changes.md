@@ -143,4 +143,5 @@ It shifted the simulator's random draws, which exposed two tests that depended o
 | `CatchUpTargetTest` slows the restarted follower's snapshot disk for 5 s | As strict: every assertion is unchanged. Its precondition was a race between the follower's load and the leader's status. It still fails when each save renews the wait |
 
 | `LimitsTest` applies five funding rates in place of six | As strict: the sixth did nothing. `FundingLimitTest` requires its refusal |
-| `SolvencyScenarioTest.haircutIsProportionalToTheGains` has a fund of 2,000 in place of 500 | The same haircuts: a quarter of the fund pays |
+| One case each of `SolvencyScenarioTest` and `BoundaryTest` has a fund of 2,000 in place of 500 | The same haircuts: a quarter of the fund pays |
+| The gateway tests' `TestOperator` reports a time that advances | No assertion changed. Its constant time looked like a step |
