@@ -20,7 +20,7 @@ public interface EngineRestorer extends AutoCloseable {
 
     /**
      * Like {@link Engine#maintainMemory()}, but any number of threads may call it at once. They also take over parts of
-     * the decoding and linking, with the same result. Up to 5 threads help.
+     * the decoding and linking, with the same result.
      */
     default int maintainMemory() {
         return 0;

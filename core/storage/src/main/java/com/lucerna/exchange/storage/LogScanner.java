@@ -1,23 +1,33 @@
 package com.lucerna.exchange.storage;
 
-import com.lucerna.exchange.storage.LogIndex.ChunkStart;
+import com.lucerna.exchange.storage.LogIndex.UsedSegment;
 import com.lucerna.exchange.volume.Volume;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Validates every record of a volume without changing it, and indexes the longest valid prefix. */
 final class LogScanner {
+    private static final int THREAD_COUNT = 4;
+
+    /** A smaller segment is scanned in less time than it takes to hand it to a thread. */
+    private static final int MIN_CONCURRENT_SEGMENT_BYTES = 1 << 20;
+
     private final LogIndex index = new LogIndex();
     private final TermTable terms = new TermTable();
     private final List<Segment> remainingSegments = new ArrayList<>();
     private final long salt;
     private final int chunkBytes;
     private final boolean isBulk;
-    private @Nullable String damage;
+    private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
+    private final long bufferBytes;
+    private final @Nullable String damage;
 
     /** With {@code isBulk} it reads in large requests, which suits a volume that no operator is writing to. */
     LogScanner(Volume volume, long salt, int chunkBytes, boolean isBulk) {
@@ -31,12 +41,8 @@ final class LogScanner {
                 .mapToLong(segment -> segment.sizeBytes)
                 .max()
                 .orElse(0);
-        try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer buffer = arena.allocate(Volume.alignUp(maxSizeBytes + 1), Volume.BLOCK_BYTES)
-                    .asByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN);
-            damage = scanSegments(buffer);
-        }
+        bufferBytes = Volume.alignUp(maxSizeBytes + 1);
+        damage = scanSegments();
     }
 
     LogIndex getIndex() {
@@ -58,37 +64,72 @@ final class LogScanner {
         return damage;
     }
 
-    private @Nullable String scanSegments(ByteBuffer buffer) {
-        Segment previous = null;
-        boolean hasLostWrites = false;
-        while (!remainingSegments.isEmpty()) {
-            Segment segment = remainingSegments.getFirst();
-            if (previous != null && segment.sequence != previous.sequence + 1) {
-                return "missing file=" + Segment.getName(previous.sequence + 1);
-            }
-            SegmentHeader header = readHeader(segment);
-            if (header == null) {
-                break;
-            }
-            if (!tryLink(header, previous == null)) {
-                return "entries are missing before file=" + Segment.getName(segment.sequence) + " firstIndex="
-                        + header.firstIndex();
-            }
-            remainingSegments.removeFirst();
-            int length = isBulk ? segment.file.readBulk(0, buffer.clear()) : segment.file.read(0, buffer.clear());
-            scanEntries(segment, header, buffer.clear(), length);
-            // For every segment but the last, the next header states how many entries it must hold.
-            boolean isLast = remainingSegments.isEmpty() || readHeader(remainingSegments.getFirst()) == null;
-            hasLostWrites = isLast && hasMarkerAfter(segment, buffer, segment.usedBytes, length);
-            previous = segment;
-        }
-        if (previous == null) {
+    private @Nullable String scanSegments() {
+        List<SegmentScan> scans = scanUsedSegments(readHeaders());
+        if (scans.isEmpty()) {
             return "no segment has a valid header";
         }
-        if (hasLostWrites) {
-            return "invalid record in file=" + Segment.getName(previous.sequence) + " offset=" + previous.usedBytes;
+        for (SegmentScan scan : scans) {
+            if (!tryLink(scan.used().header(), index.getSegmentCount() == 0)) {
+                return "entries are missing before file="
+                        + Segment.getName(scan.used().segment().sequence) + " firstIndex="
+                        + scan.used().header().firstIndex();
+            }
+            addSegment(scan);
         }
-        return checkUnusedSegments(buffer, previous.sequence + 1);
+
+        Segment last = scans.getLast().used().segment();
+        if (scans.getLast().hasLostWrites()) {
+            return "invalid record in file=" + Segment.getName(last.sequence) + " offset=" + last.usedBytes;
+        }
+        if (!remainingSegments.isEmpty() && remainingSegments.getFirst().sequence != last.sequence + 1) {
+            return "missing file=" + Segment.getName(last.sequence + 1);
+        }
+        return checkUnusedSegments(takeBuffer(), last.sequence + 1);
+    }
+
+    /** Returns the segments before the first that is missing or has no valid header. */
+    private List<UsedSegment> readHeaders() {
+        List<UsedSegment> segments = new ArrayList<>();
+        for (Segment segment : remainingSegments) {
+            SegmentHeader header = readHeader(segment);
+            if (header == null || segment.sequence != remainingSegments.getFirst().sequence + segments.size()) {
+                break;
+            }
+            segments.add(new UsedSegment(segment, header));
+        }
+        return segments;
+    }
+
+    private List<SegmentScan> scanUsedSegments(List<UsedSegment> segments) {
+        Function<UsedSegment, SegmentScan> scanner = used -> scanSegment(used, used.equals(segments.getLast()));
+        return isBulk && bufferBytes > MIN_CONCURRENT_SEGMENT_BYTES
+                ? segments.stream()
+                        .gather(Gatherers.mapConcurrent(THREAD_COUNT, scanner))
+                        .toList()
+                : segments.stream().map(scanner).toList();
+    }
+
+    private SegmentScan scanSegment(UsedSegment used, boolean isLast) {
+        Segment segment = used.segment();
+        ByteBuffer buffer = takeBuffer();
+        int length = isBulk ? segment.file.readBulk(0, buffer.clear()) : segment.file.read(0, buffer.clear());
+        // For every segment but the last, the next header states how many entries it must hold.
+        SegmentScan scan = SegmentScan.scanEntries(
+                used,
+                buffer.clear(),
+                length,
+                chunkBytes,
+                endOffset -> isLast && hasMarkerAfter(segment, buffer, endOffset, length));
+        freeBuffers.add(buffer);
+        return scan;
+    }
+
+    private ByteBuffer takeBuffer() {
+        ByteBuffer buffer = freeBuffers.poll();
+        return buffer != null
+                ? buffer
+                : Volume.allocateBuffer(Math.toIntExact(bufferBytes)).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private @Nullable String checkUnusedSegments(ByteBuffer buffer, long firstSequence) {
@@ -125,22 +166,13 @@ final class LogScanner {
         return true;
     }
 
-    private void scanEntries(Segment segment, SegmentHeader header, ByteBuffer buffer, int length) {
-        index.removeReplacedChunks(header);
-        index.addSegment(segment, header);
-        var cursor = new RecordCursor(buffer, SegmentHeader.BYTES, length, SegmentHeader.getChecksum(buffer));
-        int nextChunkOffset = 0;
-        for (int previousChecksum = cursor.getChecksum();
-                cursor.tryAdvance();
-                previousChecksum = cursor.getChecksum()) {
-            int offset = cursor.getEntryOffset();
-            terms.append(RecordFormat.getTerm(cursor.getBuffer(), offset));
-            if (offset >= nextChunkOffset) {
-                index.addChunk(new ChunkStart(terms.getLastIndex(), segment, offset, previousChecksum));
-                nextChunkOffset = offset + chunkBytes;
-            }
-        }
-        segment.usedBytes = cursor.getEndOffset();
+    private void addSegment(SegmentScan scan) {
+        Segment segment = remainingSegments.removeFirst();
+        index.removeReplacedChunks(scan.used().header());
+        index.addSegment(segment, scan.used().header());
+        scan.chunks().forEach(index::addChunk);
+        terms.appendTable(scan.terms());
+        segment.usedBytes = scan.usedBytes();
     }
 
     private boolean hasMarkerAfter(Segment segment, ByteBuffer buffer, int validEndOffset, int length) {

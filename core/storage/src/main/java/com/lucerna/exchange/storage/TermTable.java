@@ -41,6 +41,15 @@ final class TermTable {
         }
     }
 
+    /** Appends the entries of {@code suffix}, whose base is this table's last entry. */
+    void appendTable(TermTable suffix) {
+        for (int run = 1; run < suffix.terms.size(); run++) {
+            firstIndexes.addLong(suffix.firstIndexes.getLong(run));
+            terms.addLong(suffix.terms.getLong(run));
+        }
+        lastIndex = suffix.lastIndex;
+    }
+
     /** Removes the entries after {@code newLastIndex}, which is at least the base index. */
     void truncate(long newLastIndex) {
         checkRange(newLastIndex, getBaseIndex());

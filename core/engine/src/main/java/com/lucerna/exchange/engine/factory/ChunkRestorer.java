@@ -45,7 +45,8 @@ final class ChunkRestorer implements EngineRestorer {
 
     @Override
     public int maintainMemory() {
-        return loader.runSharedTask() ? 1 : state.store.populateAhead();
+        // Both, because tasks that allocate from one table would otherwise all fault on the same page.
+        return state.store.populateAhead() + (loader.runSharedTask() ? 1 : 0);
     }
 
     @Override

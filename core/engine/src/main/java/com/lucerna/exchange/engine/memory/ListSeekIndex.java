@@ -37,10 +37,15 @@ public final class ListSeekIndex {
         samples = new SortedIndex(SortedIndex.createNodeTable(store, maxRecordCount / 16));
     }
 
+    /** A restore may call it concurrently for different lists. */
     public void addRecord(long listId, long record) {
         if (isSample(record)) {
-            samples.addEntry(listId, getKey(record), table.getIndex(record));
+            addSample(listId, record);
         }
+    }
+
+    private synchronized void addSample(long listId, long record) {
+        samples.addEntry(listId, getKey(record), table.getIndex(record));
     }
 
     public void removeRecord(long listId, long record) {

@@ -1,90 +1,92 @@
 package com.lucerna.exchange.engine.snapshot;
 
-import com.lucerna.exchange.engine.StateFormatException;
-import com.lucerna.exchange.engine.memory.IndexArray;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.snapshot.OrderPartitions.Partition;
 import com.lucerna.exchange.engine.state.Accounts;
-import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.PositionRecord;
+import org.agrona.UnsafeApi;
 
-/** Adds decoded open orders to what is derived from them, in groups, so that the cache misses of a group overlap. */
+/**
+ * Adds the open orders of a few accounts to their positions, which stay in the cache meanwhile. Linkers of different
+ * accounts run concurrently, and lock a table to allocate from it.
+ */
 final class OrderLinker {
     private static final int GROUP_SIZE = 128;
-
-    final int[] restingCountByMarketId = new int[EngineLimits.MAX_MARKET_ID + 1];
+    private static final int MAX_SPARE_POSITION_COUNT = 256;
 
     private final ExchangeState state;
     private final Table orders;
     private final Accounts accounts;
-    private final Prefetcher prefetcher = new Prefetcher();
-    private long lastOrderId;
+    private final Partition partition;
+    private final long[] sparePositions;
+    private int spareCount;
 
-    OrderLinker(ExchangeState state) {
+    OrderLinker(ExchangeState state, Partition partition) {
         this.state = state;
+        this.partition = partition;
         orders = state.knownOrders.table;
         accounts = state.accounts;
+        sparePositions = new long[Math.min(partition.orderCount, MAX_SPARE_POSITION_COUNT)];
     }
 
-    /** Adds the next orders to their positions. Ascending id is the order of a position's lists. */
-    void linkOrders(int firstIndex, int endIndex) {
-        for (int index = firstIndex; index < endIndex; index += GROUP_SIZE) {
-            linkGroup(index, Math.min(index + GROUP_SIZE, endIndex));
+    /** Links in ascending id, which is the order of a position's lists. */
+    void linkOrders() {
+        partition.collectIndexes();
+        for (int ordinal = 0; ordinal < partition.orderCount; ordinal += GROUP_SIZE) {
+            linkGroup(ordinal, Math.min(ordinal + GROUP_SIZE, partition.orderCount));
         }
-    }
 
-    /** Indexes the open orders after the last one, when the id index has its final size and splits no bucket. */
-    void indexOrders() {
-        for (int firstIndex = 1; firstIndex < orders.getIndexLimit(); firstIndex += GROUP_SIZE) {
-            int endIndex = Math.min(firstIndex + GROUP_SIZE, orders.getIndexLimit());
-            for (int index = firstIndex; index < endIndex; index++) {
-                long order = orders.getRecord(index);
-                if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
-                    prefetcher.touchLine(state.knownOrders.getClientIdSlot(
-                            OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
-                }
-            }
-            for (int index = firstIndex; index < endIndex; index++) {
-                state.knownOrders.indexOrder(orders.getRecord(index));
+        synchronized (accounts.positions) {
+            while (spareCount > 0) {
+                accounts.positions.releaseRecord(sparePositions[--spareCount]);
             }
         }
     }
 
-    private void linkGroup(int firstIndex, int endIndex) {
-        for (int index = firstIndex; index < endIndex; index++) {
-            long order = orders.getRecord(index);
-            int accountId = OrderRecord.ACCOUNT_ID.get(order);
-            Prefetcher.touchRecord(accounts.getAccount(accountId));
-            IndexArray.touchSlot(accounts.getDirectorySlot(accountId, OrderRecord.MARKET_ID.get(order)));
+    private void linkGroup(int firstOrdinal, int endOrdinal) {
+        for (int ordinal = firstOrdinal; ordinal < endOrdinal; ordinal++) {
+            Prefetcher.touchRecord(orders.getRecord(partition.getOrderIndex(ordinal)));
         }
-        for (int index = firstIndex; index < endIndex; index++) {
-            long order = orders.getRecord(index);
-            int accountId = OrderRecord.ACCOUNT_ID.get(order);
-            if (OrderRecord.ORDER_ID.get(order) <= lastOrderId
-                    || !OrderRecord.isOpen(order)
-                    || !accounts.hasAccount(accountId)) {
-                throw new StateFormatException("the snapshot is malformed: section=" + Section.OPEN_ORDER
-                        + " has an invalid record with orderId=" + OrderRecord.ORDER_ID.get(order));
-            }
-            lastOrderId = OrderRecord.ORDER_ID.get(order);
-            long position = accounts.claimPosition(accountId, OrderRecord.MARKET_ID.get(order));
-            OrderRecord.POSITION.set(order, accounts.positions.getIndex(position));
-            Prefetcher.touchRecord(position);
+        for (int ordinal = firstOrdinal; ordinal < endOrdinal; ordinal++) {
+            linkOrder(orders.getRecord(partition.getOrderIndex(ordinal)));
         }
-        for (int index = firstIndex; index < endIndex; index++) {
-            long order = orders.getRecord(index);
-            PositionRecord.ORDERS.prefetchTail(
-                    orders.getAddress(),
-                    PositionRecord.getSideBlock(state.openOrders.getPosition(order), OrderRecord.getSide(order)));
+    }
+
+    private void linkOrder(long order) {
+        int accountId = OrderRecord.ACCOUNT_ID.get(order);
+        OrderLoader.checkOpenOrder(accounts.hasAccount(accountId), order);
+        OrderRecord.POSITION.set(order, claimPositionIndex(accountId, OrderRecord.MARKET_ID.get(order)));
+        state.openOrders.linkOrder(order);
+        if (OrderRecord.getStatus(order) != OrderRecord.STATUS_OPEN) {
+            return;
         }
-        for (int index = firstIndex; index < endIndex; index++) {
-            long order = orders.getRecord(index);
-            state.openOrders.linkOrder(order);
-            if (OrderRecord.getStatus(order) == OrderRecord.STATUS_OPEN) {
+
+        if (OrderRecord.hasAttribute(order, OrderRecord.REDUCE_ONLY)) {
+            synchronized (state.knownOrders.conditions) {
                 state.openOrders.addToPosition(order);
-                restingCountByMarketId[OrderRecord.MARKET_ID.get(order)]++;
+            }
+        } else {
+            state.openOrders.addToPosition(order);
+        }
+    }
+
+    private int claimPositionIndex(int accountId, int marketId) {
+        int index = UnsafeApi.getInt(accounts.getDirectorySlot(accountId, marketId));
+        if (index != Table.NO_INDEX) {
+            return index;
+        }
+        if (spareCount == 0) {
+            allocateSparePositions();
+        }
+        return accounts.getPositionIndex(accounts.addPosition(sparePositions[--spareCount], accountId, marketId));
+    }
+
+    private void allocateSparePositions() {
+        synchronized (accounts.positions) {
+            while (spareCount < sparePositions.length) {
+                sparePositions[spareCount++] = accounts.positions.allocateRecord();
             }
         }
     }

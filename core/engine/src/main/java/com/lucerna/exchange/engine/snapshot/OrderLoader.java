@@ -2,9 +2,15 @@ package com.lucerna.exchange.engine.snapshot;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.engine.memory.Prefetcher;
+import com.lucerna.exchange.engine.memory.RecordSorter;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.engine.snapshot.OrderPartitions.ChunkRuns;
 import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.ConditionRecord;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import java.util.ArrayList;
@@ -12,63 +18,84 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
- * Restores orders. Chunks of open orders are decoded several at a time, while the previous ones are linked to their
- * positions; the books' queues and the indexes are then built side by side.
+ * Restores orders on any number of threads. Each chunk of open orders is decoded by one task. After the last one, tasks
+ * link the orders of disjoint sets of accounts, queue those of each book side, and build the indexes.
  */
 final class OrderLoader implements AutoCloseable {
-    private static final int MAX_PENDING_CHUNK_COUNT = 4;
-    private static final int QUEUE_TASK_COUNT = 4;
+    private static final int MAX_PENDING_CHUNK_COUNT = 24;
+    private static final int ACCOUNT_PARTITION_COUNT = 1024;
+    private static final int INDEX_GROUP_SIZE = 128;
+
+    /** The key of the orders that rest in no book. */
+    private static final int NO_BOOK_ID = 0;
 
     private final ExchangeState state;
     private final Table orders;
     private final ChunkBuffer buffer;
     private final SharedTasks sharedTasks;
-    private final OrderLinker linker;
+    private final OrderPartitions ordersByAccount = new OrderPartitions(ACCOUNT_PARTITION_COUNT);
+    private final OrderPartitions ordersByBook =
+            new OrderPartitions(BookSide.getBookId(EngineLimits.MAX_MARKET_ID + 1, 0));
+
+    /** The sources of the latest decoding tasks, oldest first. */
     private final List<ChunkBuffer> pendingBuffers = new ArrayList<>();
-    private final List<Runnable> pendingTasks = new ArrayList<>();
-    private int firstUnlinkedIndex = 1;
-    private int firstUndecodedIndex = 1;
+
+    /** The index of the first order of each chunk that has one. */
+    private final List<Integer> firstIndexes = new ArrayList<>();
 
     OrderLoader(ExchangeState state, ChunkBuffer buffer, SharedTasks sharedTasks) {
         this.state = state;
         this.buffer = buffer;
         this.sharedTasks = sharedTasks;
         orders = state.knownOrders.table;
-        linker = new OrderLinker(state);
     }
 
     /** Takes a chunk of open orders whose header is valid. A later call may be the one that reports a malformed record. */
     void addOpenOrders(DirectBuffer chunk, int offset, int length) {
-        if (pendingBuffers.size() == pendingTasks.size()) {
-            pendingBuffers.add(new ChunkBuffer());
-        }
-        ChunkBuffer source = pendingBuffers.get(pendingTasks.size());
+        sharedTasks.awaitTasks(MAX_PENDING_CHUNK_COUNT - 1);
+        ChunkBuffer source =
+                pendingBuffers.size() < MAX_PENDING_CHUNK_COUNT ? new ChunkBuffer() : pendingBuffers.removeFirst();
+        pendingBuffers.add(source);
         source.loadChunk(chunk, offset, length);
+
         int firstIndex = orders.getIndexLimit();
-        for (int i = ChunkBuffer.RECORD_COUNT.get(source.header); i > 0; i--) {
-            orders.allocateRecord();
+        int orderCount = ChunkBuffer.RECORD_COUNT.get(source.header);
+        if (orderCount > 0) {
+            firstIndexes.add(firstIndex);
+            orders.claimRecord(firstIndex + orderCount - 1);
         }
-        int endIndex = orders.getIndexLimit();
         state.knownOrders.orderById.reserveBuckets(orders.getRecordCount());
-        pendingTasks.add(() -> {
-            for (int index = firstIndex; index < endIndex; index++) {
-                decodeOrder(source, orders.getRecord(index));
-            }
-            source.checkFullyDecoded();
-        });
-        if (pendingTasks.size() == MAX_PENDING_CHUNK_COUNT) {
-            runPendingTasks();
-        }
+
+        ChunkRuns accountRuns = ordersByAccount.addChunk(orderCount);
+        ChunkRuns bookRuns = ordersByBook.addChunk(orderCount);
+        sharedTasks.submitTask(() -> decodeOpenOrders(source, firstIndex, accountRuns, bookRuns));
     }
 
     /** Must follow the last chunk of open orders. */
     void finishOpenOrders() {
-        runPendingTasks();
-        runPendingTasks();
-        List<Runnable> tasks = new ArrayList<>();
-        tasks.add(linker::indexOrders);
-        tasks.addAll(QueueBuilder.createTasks(state, linker.restingCountByMarketId, QUEUE_TASK_COUNT));
-        sharedTasks.runTasks(tasks);
+        sharedTasks.awaitTasks(0);
+        firstIndexes.forEach(this::checkAscendingId);
+        state.openOrders.setOpenCount(orders.getRecordCount());
+        RecordSorter.reserveBuffer(state.store, orders.getRecordCount());
+
+        // The longest tasks come first.
+        sharedTasks.submitTask(this::indexOpenOrders);
+        ordersByBook.createPartitions().stream()
+                .filter(partition -> partition.key != NO_BOOK_ID)
+                .sorted((first, second) -> Integer.compare(second.orderCount, first.orderCount))
+                .forEachOrdered(
+                        partition -> sharedTasks.submitTask(() -> new QueueBuilder(state, partition).buildQueues()));
+        ordersByAccount
+                .createPartitions()
+                .forEach(partition -> sharedTasks.submitTask(() -> new OrderLinker(state, partition).linkOrders()));
+        sharedTasks.awaitTasks(0);
+    }
+
+    static void checkOpenOrder(boolean isValid, long order) {
+        if (!isValid) {
+            throw new StateFormatException("the snapshot is malformed: section=" + Section.OPEN_ORDER
+                    + " has an invalid record with orderId=" + OrderRecord.ORDER_ID.get(order));
+        }
     }
 
     void loadClosedOrder() {
@@ -98,18 +125,60 @@ final class OrderLoader implements AutoCloseable {
 
     @Override
     public void close() {
+        sharedTasks.cancelTasks();
         pendingBuffers.forEach(ChunkBuffer::close);
+        ordersByAccount.close();
+        ordersByBook.close();
     }
 
-    private void runPendingTasks() {
-        int firstIndex = firstUnlinkedIndex;
-        int endIndex = firstUndecodedIndex;
-        // The longest task comes first.
-        pendingTasks.addFirst(() -> linker.linkOrders(firstIndex, endIndex));
-        sharedTasks.runTasks(pendingTasks);
-        pendingTasks.clear();
-        firstUnlinkedIndex = endIndex;
-        firstUndecodedIndex = orders.getIndexLimit();
+    private void decodeOpenOrders(ChunkBuffer source, int firstIndex, ChunkRuns accountRuns, ChunkRuns bookRuns) {
+        short[] accountKeys = new short[ChunkBuffer.RECORD_COUNT.get(source.header)];
+        short[] bookIds = new short[accountKeys.length];
+        for (int i = 0; i < accountKeys.length; i++) {
+            long order = orders.getRecord(firstIndex + i);
+            decodeOrder(source, order);
+            checkOpenOrder(OrderRecord.isOpen(order), order);
+            if (i > 0) {
+                checkAscendingId(firstIndex + i);
+            }
+            accountKeys[i] = (short) (OrderRecord.ACCOUNT_ID.get(order) % ACCOUNT_PARTITION_COUNT);
+            bookIds[i] = (short) getBookId(order);
+        }
+        source.checkFullyDecoded();
+        accountRuns.sortIndexes(firstIndex, accountKeys);
+        bookRuns.sortIndexes(firstIndex, bookIds);
+    }
+
+    private static int getBookId(long order) {
+        return OrderRecord.getStatus(order) == OrderRecord.STATUS_OPEN
+                ? BookSide.getBookId(OrderRecord.MARKET_ID.get(order), OrderRecord.getSide(order))
+                : NO_BOOK_ID;
+    }
+
+    private void checkAscendingId(int index) {
+        long order = orders.getRecord(index);
+        checkOpenOrder(OrderRecord.ORDER_ID.get(order) > OrderRecord.ORDER_ID.get(orders.getRecord(index - 1)), order);
+    }
+
+    /** The id index has its final size by now, and splits no bucket. */
+    private void indexOpenOrders() {
+        var prefetcher = new Prefetcher();
+        for (int index = 1; index < orders.getIndexLimit(); index += INDEX_GROUP_SIZE) {
+            indexGroup(index, Math.min(index + INDEX_GROUP_SIZE, orders.getIndexLimit()), prefetcher);
+        }
+    }
+
+    private void indexGroup(int firstIndex, int endIndex, Prefetcher prefetcher) {
+        for (int index = firstIndex; index < endIndex; index++) {
+            long order = orders.getRecord(index);
+            if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
+                prefetcher.touchLine(state.knownOrders.getClientIdSlot(
+                        OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order)));
+            }
+        }
+        for (int index = firstIndex; index < endIndex; index++) {
+            state.knownOrders.indexOrder(orders.getRecord(index));
+        }
     }
 
     private void decodeOrder(ChunkBuffer source, long order) {

@@ -1,20 +1,24 @@
 package com.lucerna.exchange.engine.snapshot;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs independent tasks on the calling thread, and on whichever other threads offer help meanwhile. Their timing can
+ * Runs independent tasks on the owning thread, and on whichever other threads offer help meanwhile. Their timing can
  * change where a derived record is allocated, which never affects a result.
  */
 final class SharedTasks {
-    private volatile List<Task> tasks = List.of();
+    private final List<Task> unclaimedTasks = new ArrayList<>();
+
+    /** The owner's list of the tasks that it has not yet awaited, oldest first. */
+    private final List<Task> pendingTasks = new ArrayList<>();
 
     private static final class Task {
-        final AtomicInteger claimCount = new AtomicInteger();
+
         private final Runnable action;
         private boolean hasStarted;
+        private volatile boolean hasEnded;
 
         /** Stays set if an Error ends a helping thread. */
         private @Nullable RuntimeException failure = new IllegalStateException("a task of the restore did not finish");
@@ -33,25 +37,29 @@ final class SharedTasks {
                 } catch (RuntimeException e) {
                     failure = e;
                 }
+                hasEnded = true;
             }
             return failure;
         }
     }
 
-    /** Returns when all actions have ended, and throws the failure of the first that failed. */
-    void runTasks(List<Runnable> actions) {
-        List<Task> ownTasks = actions.stream().map(Task::new).toList();
-        tasks = ownTasks;
-        try {
-            while (runUnclaimedTask()) {
-                // Helping threads take the others.
-            }
-        } finally {
-            // No task may outlive this call, because the caller may then unmap the memory.
-            ownTasks.forEach(Task::completeTask);
+    void submitTask(Runnable action) {
+        var task = new Task(action);
+        pendingTasks.add(task);
+        synchronized (unclaimedTasks) {
+            unclaimedTasks.add(task);
         }
-        for (Task task : ownTasks) {
-            RuntimeException failure = task.completeTask();
+    }
+
+    /** Runs tasks until all but the last {@code maxPendingCount} have ended, and throws the failure of the first that failed. */
+    void awaitTasks(int maxPendingCount) {
+        while (pendingTasks.size() > maxPendingCount) {
+            Task oldest = pendingTasks.getFirst();
+            while (!oldest.hasEnded && runUnclaimedTask()) {
+                // Another thread runs the oldest one.
+            }
+            RuntimeException failure = oldest.completeTask();
+            pendingTasks.removeFirst();
             if (failure != null) {
                 throw failure;
             }
@@ -60,12 +68,26 @@ final class SharedTasks {
 
     /** Returns whether there was a task to run. Any thread may call it. */
     boolean runUnclaimedTask() {
-        for (Task task : tasks) {
-            if (task.claimCount.get() == 0 && task.claimCount.getAndIncrement() == 0) {
-                task.completeTask();
-                return true;
-            }
+        Task task = claimTask();
+        if (task != null) {
+            task.completeTask();
         }
-        return false;
+        return task != null;
+    }
+
+    /** Drops the unclaimed tasks and waits for the others, so that the caller may unmap their memory. */
+    void cancelTasks() {
+        synchronized (unclaimedTasks) {
+            pendingTasks.removeAll(unclaimedTasks);
+            unclaimedTasks.clear();
+        }
+        pendingTasks.forEach(Task::completeTask);
+        pendingTasks.clear();
+    }
+
+    private @Nullable Task claimTask() {
+        synchronized (unclaimedTasks) {
+            return unclaimedTasks.isEmpty() ? null : unclaimedTasks.removeFirst();
+        }
     }
 }

@@ -117,7 +117,7 @@ public final class Accounts {
     /** Returns a position that may be written after {@link Table#prepareWrite}, and creates it if needed. */
     public long claimPosition(int accountId, int marketId) {
         int index = UnsafeApi.getInt(getDirectorySlot(accountId, marketId));
-        return index != NO_INDEX ? getPositionAt(index) : createPosition(accountId, marketId);
+        return index != NO_INDEX ? getPositionAt(index) : addPosition(positions.allocateRecord(), accountId, marketId);
     }
 
     /** Starts loading the first cache line of the account's position in each of the markets. */
@@ -194,8 +194,8 @@ public final class Accounts {
         return AccountRecord.POSITION_BITS.getAddress(account) + (long) (bit / Long.SIZE) * Long.BYTES;
     }
 
-    private long createPosition(int accountId, int marketId) {
-        long position = positions.allocateRecord();
+    /** Makes a newly allocated record the position of an account that has none in the market, and returns it. */
+    public long addPosition(long position, int accountId, int marketId) {
         PositionRecord.ACCOUNT_ID.set(position, accountId);
         PositionRecord.MARKET_ID.set(position, marketId);
         UnsafeApi.putInt(getDirectorySlot(accountId, marketId), getPositionIndex(position));

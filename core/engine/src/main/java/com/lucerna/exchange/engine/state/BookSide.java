@@ -132,23 +132,29 @@ public final class BookSide {
     }
 
     void appendOrder(long order) {
-        int levelId = findLevelId(OrderRecord.PRICE_TICKS.get(order));
-        assignLevel(order, levelId, LevelPages.QUEUE.head().get(pages.getLevel(levelId)) != NO_INDEX);
+        int priceTicks = OrderRecord.PRICE_TICKS.get(order);
+        int levelId = findLevelId(priceTicks);
+        boolean isOpen = LevelPages.QUEUE.head().get(pages.getLevel(levelId)) != NO_INDEX;
+        OrderRecord.LEVEL.set(order, isOpen ? levelId : openLevel(levelId, priceTicks ^ rankMask));
         appendToLevel(order);
         if (isIndexActive) {
             liveOrders.addOrder(order);
         }
     }
 
-    /** The first half of {@link #appendOrder}, for a restore. It writes to structures that all books share. */
-    public void claimLevel(long order) {
-        int levelId = findLevelId(OrderRecord.PRICE_TICKS.get(order));
-        assignLevel(order, levelId, pages.isOccupied(levelId));
+    /** For a restore: returns the level of a price, and opens it if needed. It writes to structures that all books share. */
+    public int claimLevel(int priceTicks) {
+        int levelId = findLevelId(priceTicks);
+        return pages.isOccupied(levelId) ? levelId : openLevel(levelId, priceTicks ^ rankMask);
     }
 
-    /** The second half. It writes only to the level and to its orders' links, so books can be restored in parallel. */
+    /** Queues an order whose level is set. A restore may call it concurrently for different book sides. */
     public void appendToLevel(long order) {
-        long level = pages.getLevel(OrderRecord.LEVEL.get(order));
+        int levelId = OrderRecord.LEVEL.get(order);
+        pages.queueSeekIndex.addRecord(levelId, order);
+        orderCount++;
+
+        long level = pages.getLevel(levelId);
         LevelPages.QUEUE.appendRecord(ordersAddress, level, order);
         LevelPages.TOTAL_LOTS.add(level, OrderRecord.getRemainingLots(order));
     }
@@ -171,13 +177,6 @@ public final class BookSide {
 
     void reduceLevel(long order, int lots) {
         LevelPages.TOTAL_LOTS.add(pages.getLevel(OrderRecord.LEVEL.get(order)), -lots);
-    }
-
-    private void assignLevel(long order, int foundLevelId, boolean isOpen) {
-        int levelId = isOpen ? foundLevelId : openLevel(foundLevelId, OrderRecord.PRICE_TICKS.get(order) ^ rankMask);
-        OrderRecord.LEVEL.set(order, levelId);
-        pages.queueSeekIndex.addRecord(levelId, order);
-        orderCount++;
     }
 
     private int openLevel(int foundLevelId, int rank) {

@@ -133,6 +133,7 @@ public final class OpenOrders {
         OrderRecord.setStatus(order, status);
         knownOrders.indexOrder(order);
         linkOrder(order);
+        openCount++;
         if (OrderRecord.CONDITION.get(order) != NO_INDEX) {
             indexCondition(order, market);
         }
@@ -145,7 +146,11 @@ public final class OpenOrders {
         sideSeekIndex.addRecord(sideBlock, order);
         PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, isVoided(order) ? 0 : 1);
         AccountRecord.OPEN_ORDER_COUNT.add(getAccount(order), 1);
-        openCount++;
+    }
+
+    /** For a restore, which links the orders of different accounts concurrently. */
+    public void setOpenCount(int orderCount) {
+        openCount = orderCount;
     }
 
     /** The part of {@link #openOrder} that concerns the condition. */

@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.EngineRestorer;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.state.ClusterChunk;
+import com.lucerna.exchange.transport.Processors;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,8 @@ public final class StateDecoder implements AutoCloseable {
     /** A smaller snapshot loads without other threads. */
     private static final long MIN_MAINTAINED_BYTES = 8 << 20;
 
-    /** With the loading thread, one for each of the tasks that build the books and the index. */
-    private static final int MAINTAINER_THREAD_COUNT = 4;
+    /** With the loading thread, one for each CPU. Memory bandwidth limits the gain from more than 12. */
+    private static final int MAINTAINER_THREAD_COUNT = Math.clamp(Processors.COUNT - 1L, 1, 11);
 
     private final EngineRestorer restorer;
     private @Nullable ClusterChunk cluster;
