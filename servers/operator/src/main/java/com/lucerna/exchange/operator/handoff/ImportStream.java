@@ -1,9 +1,12 @@
 package com.lucerna.exchange.operator.handoff;
 
+import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.MalformedFrameException;
+import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
+import com.lucerna.exchange.transport.Link;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableRingBuffer;
@@ -17,8 +20,12 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
     private final int windowBytes;
     private final ExpandableRingBuffer entries = new ExpandableRingBuffer(0, 1 << 30, false);
     private final LogEntry entry = new LogEntry();
+    private final FrameWriter writer = new FrameWriter();
+    private final ExportRequestEncoder requestEncoder = new ExportRequestEncoder();
     private long streamId;
     private long nextPosition;
+    private long endPosition;
+    private long receivedBytes;
     private long appendedBytes;
     private long grantedLimit;
     private boolean isContradicted;
@@ -28,11 +35,17 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
         this.windowBytes = windowBytes;
     }
 
-    /** Drops what is queued and starts a stream, under a new id, at {@code fromPosition}; 0 starts none. */
-    void restartStream(long fromPosition) {
+    void stopStream() {
+        restartStream(0, 0);
+    }
+
+    /** Drops what is queued and starts a stream under a new id. It ignores the entries from {@code limitPosition} on. */
+    void restartStream(long fromPosition, long limitPosition) {
         entries.consume((_, _, _, _) -> true, Integer.MAX_VALUE);
         streamId++;
         nextPosition = fromPosition;
+        endPosition = limitPosition;
+        receivedBytes = 0;
         appendedBytes = 0;
         grantedLimit = 0;
         isContradicted = false;
@@ -45,6 +58,14 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
     /** Returns the position of the next entry to be received. */
     long getNextPosition() {
         return nextPosition;
+    }
+
+    long getEndPosition() {
+        return endPosition;
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
     }
 
     boolean isEmpty() {
@@ -60,16 +81,33 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
         return appendedBytes + windowBytes - grantedLimit >= windowBytes / 4;
     }
 
-    /** Returns the byte limit to send to the source. */
-    long grantWindow() {
-        grantedLimit = appendedBytes + windowBytes;
-        return grantedLimit;
+    boolean isGrantExhausted() {
+        return receivedBytes >= grantedLimit;
+    }
+
+    /** Raises the byte limit to {@code maxByteCount} beyond what has arrived, within the window. Returns whether it rose. */
+    boolean tryGrantBytes(long maxByteCount) {
+        long previousLimit = grantedLimit;
+        grantedLimit = Math.clamp(receivedBytes + maxByteCount, previousLimit, appendedBytes + windowBytes);
+        return grantedLimit > previousLimit;
+    }
+
+    /** Tells the source the stream's position and byte limit, or that it has stopped. */
+    void sendRequest(Link link) {
+        writer.send(
+                link,
+                writer.begin(requestEncoder)
+                        .streamId(streamId)
+                        .fromPosition(nextPosition)
+                        .byteLimit(grantedLimit));
     }
 
     /** Queues the entries of one frame. */
     void addEntries(DirectBuffer buffer, int offset, int length) {
         int endOffset = offset + length;
-        for (int itemOffset = offset, entryLength; itemOffset < endOffset; itemOffset += Integer.BYTES + entryLength) {
+        for (int itemOffset = offset, entryLength;
+                itemOffset < endOffset && nextPosition < endPosition;
+                itemOffset += Integer.BYTES + entryLength) {
             int availableBytes = endOffset - itemOffset - Integer.BYTES;
             entryLength = availableBytes < 0 ? 0 : buffer.getInt(itemOffset, ByteOrder.LITTLE_ENDIAN);
             if (entryLength < LogEntry.HEADER_BYTES || entryLength > availableBytes) {
@@ -81,6 +119,7 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
                         "exported entry has position=" + position + " but expected position=" + nextPosition);
             }
             nextPosition++;
+            receivedBytes += entryLength;
         }
     }
 
@@ -106,7 +145,6 @@ final class ImportStream implements ExpandableRingBuffer.MessageConsumer {
     public boolean onMessage(MutableDirectBuffer buffer, int offset, int length, int headOffset) {
         isContradicted = !appender.getProjectedState().isContinuedBy(entry.wrap(buffer, offset, length));
         boolean isAppended = !isContradicted
-                && appender.hasCapacity()
                 && appender.getOutstandingBytes() < windowBytes
                 && appender.appendEncodedEntry(buffer, offset, length);
         appendedBytes += isAppended ? length : 0;

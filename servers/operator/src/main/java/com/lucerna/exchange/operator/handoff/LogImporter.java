@@ -15,7 +15,6 @@ import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
-import com.lucerna.exchange.protocol.sbe.ExportRequestEncoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
@@ -23,6 +22,7 @@ import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -33,6 +33,9 @@ public final class LogImporter implements OperatorLink.Handler {
     private static final int NO_SOURCE = -1;
     private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long REACH_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A shorter backlog is left to the single stream, which reacts sooner to a stalled source. */
+    private static final long MIN_BACKLOG_MS = 1000;
 
     private static final class Source {
         final OperatorLink connection;
@@ -63,13 +66,14 @@ public final class LogImporter implements OperatorLink.Handler {
     private final SnapshotService snapshots;
     private final Source[] sources;
     private final ImportStream stream;
+    private final BacklogDownload backlog;
 
     /** Longer than a round trip, and short enough that one paused blue operator does not cause an abort. */
     private final long announcedStallTimeoutNs;
 
     private final FrameWriter writer = new FrameWriter();
     private final CandidateReportEncoder reportEncoder = new CandidateReportEncoder();
-    private final ExportRequestEncoder requestEncoder = new ExportRequestEncoder();
+
     private final SourceStatusDecoder statusDecoder = new SourceStatusDecoder();
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
     private int sourceId = NO_SOURCE;
@@ -107,6 +111,13 @@ public final class LogImporter implements OperatorLink.Handler {
                 sources,
                 id -> new Source(
                         new OperatorLink(sourceCluster.generation(), id, spec.getLinkTimeoutMs(), clock, this)));
+        backlog = new BacklogDownload(
+                IntStream.range(0, BacklogDownload.CONNECTION_COUNT)
+                        .mapToObj(i -> new RangeConnection(spec, sourceCluster, i % sources.length, appender, clock))
+                        .toList(),
+                id -> sources[id].isLeader || getLagMs() < MIN_BACKLOG_MS ? 0 : sources[id].verifiedPosition,
+                spec.settings().importWindowBytes(),
+                clock.nanoTime());
     }
 
     /** Dials blue until this cluster has a registered checkpoint, which also tells blue that it is no longer needed. */
@@ -130,6 +141,20 @@ public final class LogImporter implements OperatorLink.Handler {
                 connection.dialIfDue(network, config.host(), config.peerPort(), nowNs);
             }
         }
+
+        if (isImporting()) {
+            backlog.maintainConnections(network, getNextPosition(), nowNs);
+        } else {
+            backlog.cancelDownload();
+        }
+    }
+
+    private boolean isImporting() {
+        return !isFinished && appender.isReady() && appender.getProjectedState().getGeneration() < spec.getGeneration();
+    }
+
+    private long getNextPosition() {
+        return appender.getProjectedState().getPosition() + 1;
     }
 
     /** Appends imported entries, sends reports and flushes. */
@@ -138,22 +163,18 @@ public final class LogImporter implements OperatorLink.Handler {
             return 0;
         }
         reporter.checkActivation();
-        int workCount = 0;
-        if (appender.isReady() && appender.getProjectedState().getGeneration() < spec.getGeneration()) {
-            if (sourceId == NO_SOURCE || isStalled(nowNs)) {
-                selectSource(nowNs);
-            }
-            workCount = appender.isReady() ? stream.appendEntries() : 0;
-            if (stream.isContradicted()) {
-                long position = appender.getProjectedState().getPosition() + 1;
-                stopStream();
-                restorer.requestLaterState(
-                        position, "the source cluster has replaced entries before position=" + position);
-            } else if (sourceId != NO_SOURCE && stream.isGrantDue()) {
-                sendRequest(stream.getNextPosition());
-            }
+        if (isImporting()) {
+            backlog.requestRanges(getNextPosition(), nowNs);
+        } else if (backlog.isActive()) {
+            backlog.cancelDownload();
+        }
+
+        int workCount;
+        if (isImporting() && !backlog.isActive()) {
+            workCount = appendStreamEntries(nowNs);
         } else {
             stopStream();
+            workCount = backlog.isActive() ? backlog.appendEntries(nowNs) : 0;
         }
         boolean isReportDue = reporter.isReportDue(nowNs);
         if (isReportDue) {
@@ -167,6 +188,21 @@ public final class LogImporter implements OperatorLink.Handler {
                 }
                 link.flush();
             }
+        }
+        return workCount;
+    }
+
+    private int appendStreamEntries(long nowNs) {
+        if (sourceId == NO_SOURCE || isStalled(nowNs)) {
+            selectSource(nowNs);
+        }
+        int workCount = appender.isReady() ? stream.appendEntries() : 0;
+        if (stream.isContradicted()) {
+            long position = getNextPosition();
+            stopStream();
+            restorer.requestLaterState(position, "the source cluster has replaced entries before position=" + position);
+        } else if (sourceId != NO_SOURCE && stream.isGrantDue() && stream.tryGrantBytes(Integer.MAX_VALUE)) {
+            sendRequest();
         }
         return workCount;
     }
@@ -186,7 +222,7 @@ public final class LogImporter implements OperatorLink.Handler {
 
     private void selectSource(long nowNs) {
         int stalledId = sourceId;
-        long position = appender.getProjectedState().getPosition() + 1;
+        long position = getNextPosition();
         int bestId = NO_SOURCE;
         int bestRank = 0;
         boolean isPrunedAnywhere = false;
@@ -206,7 +242,7 @@ public final class LogImporter implements OperatorLink.Handler {
         if (bestId != stalledId) {
             stopStream();
             sourceId = bestId;
-            stream.restartStream(position);
+            stream.restartStream(position, Long.MAX_VALUE);
         }
         if (bestId == NO_SOURCE && isPrunedAnywhere) {
             restorer.requestLaterState(position, "the source cluster has pruned position=" + position);
@@ -215,20 +251,16 @@ public final class LogImporter implements OperatorLink.Handler {
 
     private void stopStream() {
         if (sourceId != NO_SOURCE) {
-            stream.restartStream(0);
-            sendRequest(0);
+            stream.stopStream();
+            sendRequest();
             sourceId = NO_SOURCE;
         }
     }
 
-    private void sendRequest(long fromPosition) {
+    private void sendRequest() {
         Link link = sources[sourceId].connection.getOpenLink();
         if (link != null) {
-            writer.begin(requestEncoder)
-                    .streamId(stream.getStreamId())
-                    .fromPosition(fromPosition)
-                    .byteLimit(stream.grantWindow());
-            writer.send(link, requestEncoder);
+            stream.sendRequest(link);
         }
     }
 

@@ -26,7 +26,7 @@ class ImportStreamTest {
         for (int round = 0; round < 3_000; round++) {
             var frame = new UnsafeBuffer(mutator.mutateBytes(mutator.chooseElement(frames)));
             var stream = new ImportStream(null, 1 << 10);
-            stream.restartStream(1);
+            stream.restartStream(1, Long.MAX_VALUE);
             try {
                 stream.addEntries(frame, 0, frame.capacity());
             } catch (MalformedFrameException _) {
