@@ -16,7 +16,8 @@ class Release:
         """Returns the JVM options of a server's systemd unit, less those that claim its whole heap at the start."""
         unit = next((self.launcher.parents[1] / "deploy/systemd").glob(f"lucerna-{kind}*.service"))
         options = re.findall(r'LUCERNA_JAVA_OPTIONS=([^"]*)', unit.read_text())[0].split()
-        kept_options = [option for option in options if not option.startswith(("-Xms", "-XX:+AlwaysPreTouch"))]
+        heap_prefixes = ("-Xms", "-XX:+AlwaysPreTouch", "-Dlucerna.heap.touch")
+        kept_options = [option for option in options if not option.startswith(heap_prefixes)]
         # The default initial heap is 1/64 of the machine's memory, and ZGC allocates it at the start.
         return [*kept_options, "-Xms128m"]
 

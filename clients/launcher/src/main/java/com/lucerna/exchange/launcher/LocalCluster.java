@@ -97,7 +97,7 @@ public final class LocalCluster implements AutoCloseable {
             Process process = new JavaLauncher(
                             build.classPath(),
                             build.mainClass(),
-                            ServerOptions.listOptions(node, isCpuPlacementEnabled))
+                            ServerOptions.listOptions(node, build.classPath(), isCpuPlacementEnabled))
                     .withOptions(extraOptions.apply(node))
                     .withOptions(build.jvmOptions())
                     .startProcess(node.listArguments(deployment), deployment.getLogFile(node.getName()), isDetached);

@@ -2,9 +2,11 @@ package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.transport.Processors;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The JVM options of servers that share one machine. */
 final class ServerOptions {
@@ -16,7 +18,7 @@ final class ServerOptions {
 
     private ServerOptions() {}
 
-    static List<String> listOptions(Node node, boolean isCpuPlacementEnabled) {
+    static List<String> listOptions(Node node, String classPath, boolean isCpuPlacementEnabled) {
         List<String> options = new ArrayList<>(
                 List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=16g"));
 
@@ -26,8 +28,16 @@ final class ServerOptions {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx2g"));
         } else {
             options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=1", "-Xmx2g"));
+            if (node.kind() == Node.Kind.OPERATOR) {
+                // ZGC commits the initial heap before the program starts, which takes most of a second for each GiB.
+                options.add("-Xms128m");
+            }
             if (isCpuPlacementEnabled && Processors.COUNT >= MIN_PRE_TOUCH_CPU_COUNT) {
-                options.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g", "-XX:+AlwaysPreTouch"));
+                options.add("-XX:SoftMaxHeapSize=1g");
+                options.addAll(
+                        node.kind() == Node.Kind.OPERATOR
+                                ? List.of("-XX:-ZUncommit", "-Dlucerna.heap.touch.mib=1024")
+                                : List.of("-Xms1g", "-XX:+AlwaysPreTouch"));
             }
         }
         if (!isCpuPlacementEnabled) {
@@ -36,11 +46,28 @@ final class ServerOptions {
         if (node.kind() == Node.Kind.OPERATOR || node.kind() == Node.Kind.GATEWAY) {
             options.addAll(JavaLauncher.COLD_BRANCH_OPTIONS);
         }
+        if (node.kind() == Node.Kind.OPERATOR) {
+            options.addAll(listClassArchiveOptions(classPath));
+        }
         String extraOptions =
                 Objects.requireNonNullElse(System.getenv(OPTIONS_VARIABLE), "").strip();
         if (!extraOptions.isEmpty()) {
             options.addAll(List.of(extraOptions.split("\\s+", -1)));
         }
         return options;
+    }
+
+    /** An operator writes the archive beside the last jar of its class path, as under {@code bin/lucerna}. */
+    private static List<String> listClassArchiveOptions(String classPath) {
+        List<File> jars =
+                Stream.of(classPath.split(File.pathSeparator)).map(File::new).toList();
+        if (!jars.stream().allMatch(File::isFile)) {
+            return List.of();
+        }
+        var archive = new File(jars.getLast() + ".operator.jsa");
+        String pathOption = "-Dlucerna.class.archive=" + archive;
+        return jars.stream().allMatch(jar -> jar.lastModified() < archive.lastModified())
+                ? List.of(pathOption, "-XX:SharedArchiveFile=" + archive)
+                : List.of(pathOption);
     }
 }

@@ -8,7 +8,7 @@ final class CachingLogReader extends RecordReader {
     /** The read of one chunk. The background agent owns the chunk until {@code isComplete}. */
     static final class Load {
         private final Chunk chunk;
-        private final long index;
+        final long index;
         private final long maxIndex;
         private volatile boolean isComplete;
 
@@ -91,7 +91,7 @@ final class CachingLogReader extends RecordReader {
         current = completed.chunk;
         if (isLoadStale) {
             current.clear();
-        } else if (completed.index == index && !current.contains(index)) {
+        } else if (completed.index == index && !current.contains(index) && index > log.getDamagedIndex()) {
             log.fail(new IllegalStateException("the log has an invalid record at or before index=" + index));
             log.checkFailure();
         }

@@ -5,14 +5,16 @@ import com.lucerna.exchange.volume.Volume;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Validates every record of a volume without changing it, and indexes the longest valid prefix. */
+/** Validates the records of a volume without changing it, and indexes the longest valid prefix. */
 final class LogScanner {
     private static final int THREAD_COUNT = 4;
 
@@ -29,8 +31,13 @@ final class LogScanner {
     private final long bufferBytes;
     private final @Nullable String damage;
 
-    /** With {@code isBulk} it reads in large requests, which suits a volume that no operator is writing to. */
-    LogScanner(Volume volume, long salt, int chunkBytes, boolean isBulk) {
+    /**
+     * Scans {@code volume}.
+     *
+     * @param isBulk whether to read in large requests, which suits a volume that no operator is writing to
+     * @param checkpointIndex the last entry whose validation may be left to a {@link DeferredValidator}, or 0
+     */
+    LogScanner(Volume volume, long salt, int chunkBytes, boolean isBulk, long checkpointIndex) {
         this.isBulk = isBulk;
         this.salt = salt;
         this.chunkBytes = chunkBytes;
@@ -42,7 +49,7 @@ final class LogScanner {
                 .max()
                 .orElse(0);
         bufferBytes = Volume.alignUp(maxSizeBytes + 1);
-        damage = scanSegments();
+        damage = scanSegments(checkpointIndex);
     }
 
     LogIndex getIndex() {
@@ -64,21 +71,34 @@ final class LogScanner {
         return damage;
     }
 
-    private @Nullable String scanSegments() {
-        List<SegmentScan> scans = scanUsedSegments(readHeaders());
-        if (scans.isEmpty()) {
+    private @Nullable String scanSegments(long checkpointIndex) {
+        List<UsedSegment> segments = readHeaders();
+        if (segments.isEmpty()) {
             return "no segment has a valid header";
         }
-        for (SegmentScan scan : scans) {
-            if (!tryLink(scan.used().header(), index.getSegmentCount() == 0)) {
-                return "entries are missing before file="
-                        + Segment.getName(scan.used().segment().sequence) + " firstIndex="
-                        + scan.used().header().firstIndex();
+        List<SegmentScan> scans = scanUsedSegments(IntStream.range(0, segments.size())
+                .filter(i -> !canDefer(segments, i, checkpointIndex))
+                .mapToObj(segments::get)
+                .toList());
+
+        Iterator<SegmentScan> remainingScans = scans.iterator();
+        for (int i = 0; i < segments.size(); i++) {
+            SegmentHeader header = segments.get(i).header();
+            if (!tryLink(header, i == 0)) {
+                return "entries are missing before file=" + Segment.getName(header.sequence()) + " firstIndex="
+                        + header.firstIndex();
             }
-            addSegment(scan);
+            index.removeReplacedChunks(header);
+            index.addSegment(remainingSegments.removeFirst(), header);
+            if (canDefer(segments, i, checkpointIndex)) {
+                terms.extendLastTerm(segments.get(i + 1).header().firstIndex() - 1);
+                index.deferSegment(segments.get(i), terms.getLastIndex());
+            } else {
+                addEntries(remainingScans.next());
+            }
         }
 
-        Segment last = scans.getLast().used().segment();
+        Segment last = segments.getLast().segment();
         if (scans.getLast().hasLostWrites()) {
             return "invalid record in file=" + Segment.getName(last.sequence) + " offset=" + last.usedBytes;
         }
@@ -86,6 +106,19 @@ final class LogScanner {
             return "missing file=" + Segment.getName(last.sequence + 1);
         }
         return checkUnusedSegments(takeBuffer(), last.sequence + 1);
+    }
+
+    /** Returns whether the checkpoint covers a segment, and the headers alone give the terms of its entries. */
+    private static boolean canDefer(List<UsedSegment> segments, int segmentIndex, long checkpointIndex) {
+        if (segmentIndex == segments.size() - 1) {
+            return false;
+        }
+        SegmentHeader header = segments.get(segmentIndex).header();
+        SegmentHeader next = segments.get(segmentIndex + 1).header();
+        return !next.isReset()
+                && next.previousTerm() == header.previousTerm()
+                && next.firstIndex() > header.firstIndex()
+                && next.firstIndex() <= checkpointIndex;
     }
 
     /** Returns the segments before the first that is missing or has no valid header. */
@@ -166,13 +199,10 @@ final class LogScanner {
         return true;
     }
 
-    private void addSegment(SegmentScan scan) {
-        Segment segment = remainingSegments.removeFirst();
-        index.removeReplacedChunks(scan.used().header());
-        index.addSegment(segment, scan.used().header());
+    private void addEntries(SegmentScan scan) {
         scan.chunks().forEach(index::addChunk);
         terms.appendTable(scan.terms());
-        segment.usedBytes = scan.usedBytes();
+        scan.used().segment().usedBytes = scan.usedBytes();
     }
 
     private boolean hasMarkerAfter(Segment segment, ByteBuffer buffer, int validEndOffset, int length) {

@@ -17,7 +17,11 @@ public final class OfflineLogReader extends RecordReader {
         try (var stateFile = new StateFile(volume.open(StateFile.NAME))) {
             StateFile.State state = stateFile.read();
             scanner = new LogScanner(
-                    volume, state == null ? 1 : state.salt(), LogSettings.DEFAULT.getChunkBytes(), /* isBulk= */ false);
+                    volume,
+                    state == null ? 1 : state.salt(),
+                    LogSettings.DEFAULT.getChunkBytes(),
+                    /* isBulk= */ false,
+                    /* checkpointIndex= */ 0);
         }
         scanner.getRemainingSegments().forEach(segment -> segment.file.close());
     }

@@ -22,7 +22,7 @@ record RecoveredLog(
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredLog.class);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    static RecoveredLog recover(Volume volume, LogSettings settings) {
+    static RecoveredLog recover(Volume volume, LogSettings settings, long checkpointIndex) {
         boolean hasStateFile = volume.listNames().contains(StateFile.NAME);
         var stateFile = new StateFile(hasStateFile ? volume.open(StateFile.NAME) : volume.create(StateFile.NAME));
         StateFile.State saved = stateFile.read();
@@ -31,7 +31,8 @@ record RecoveredLog(
                     Segment.listSequences(volume).isEmpty() ? DiskCondition.EMPTY : DiskCondition.DAMAGED;
             saved = new StateFile.State(condition, RANDOM.nextLong() | 1, 0, RaftNode.NO_NODE);
         }
-        var scanner = new LogScanner(volume, saved.salt(), settings.getChunkBytes(), /* isBulk= */ true);
+        var scanner =
+                new LogScanner(volume, saved.salt(), settings.getChunkBytes(), /* isBulk= */ true, checkpointIndex);
         boolean isDamaged = scanner.getDamage() != null;
         StateFile.State state = isDamaged && saved.condition() == DiskCondition.INTACT
                 ? new StateFile.State(DiskCondition.DAMAGED, saved.salt(), saved.term(), saved.votedFor())

@@ -27,6 +27,7 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
     private final TailCache cache;
     private final SegmentAllocator allocator;
     private final LogWriter writer;
+    private final DeferredValidator validator;
     /** Holds at most one load for each reader. */
     private final Queue<CachingLogReader.Load> loads = new ConcurrentLinkedQueue<>();
 
@@ -40,6 +41,7 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
     private SegmentedLog(
             Volume volume,
             LogSettings settings,
+            long checkpointIndex,
             Metrics metrics,
             Runnable wakeWriter,
             Runnable wakeBackground,
@@ -49,7 +51,8 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
         this.wakeBackground = wakeBackground;
         this.wakeOwner = wakeOwner;
         releaseLock = volume.acquireLock();
-        recovered = RecoveredLog.recover(volume, settings);
+        recovered = RecoveredLog.recover(volume, settings, checkpointIndex);
+        validator = new DeferredValidator(recovered.index(), settings.getChunkBytes());
         terms = recovered.terms();
         cache = new TailCache(settings.cacheBytes());
         cache.reset(terms.getLastIndex());
@@ -63,15 +66,19 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
     /**
      * Validates and opens the log of {@code volume}, which may be empty. Each {@code wake} action signals that the
      * writer, the background agent or the log's own thread has work.
+     *
+     * @param checkpointIndex the last entry of a certified snapshot, or 0. Earlier segments may be validated later; see
+     *     {@link #getDamagedIndex()}
      */
     public static SegmentedLog open(
             Volume volume,
             LogSettings settings,
+            long checkpointIndex,
             Metrics metrics,
             Runnable wakeWriter,
             Runnable wakeBackground,
             Runnable wakeOwner) {
-        return new SegmentedLog(volume, settings, metrics, wakeWriter, wakeBackground, wakeOwner);
+        return new SegmentedLog(volume, settings, checkpointIndex, metrics, wakeWriter, wakeBackground, wakeOwner);
     }
 
     /** Creates the log of a founding member of a cluster. Only such a log starts as {@link DiskCondition#INTACT}. */
@@ -89,7 +96,7 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
     }
 
     private static void startSegmentOffline(Volume volume, LogSettings settings, Consumer<SegmentedLog> preparation) {
-        try (SegmentedLog log = open(volume, settings, new Metrics(), () -> {}, () -> {}, () -> {})) {
+        try (SegmentedLog log = open(volume, settings, 0, new Metrics(), () -> {}, () -> {}, () -> {})) {
             preparation.accept(log);
             boolean hasWorked = true;
             while (hasWorked) {
@@ -116,6 +123,14 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
      */
     public long getFreeBytes() {
         return Math.max(0, allocator.getFreeBytes() - cache.getPendingBytes());
+    }
+
+    /**
+     * Returns 0, or an index before the checkpoint through which the log must be pruned, because a record there is invalid.
+     * Until then a read of such a record never completes.
+     */
+    public long getDamagedIndex() {
+        return recovered.index().getDamagedIndex();
     }
 
     @Override
@@ -269,7 +284,10 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
 
     private int runBackgroundStep() {
         CachingLogReader.Load load = loads.poll();
-        if (load != null) {
+        if (load == null) {
+            validator.runIdleCycle();
+        } else {
+            validator.validateBeforeRead(load.index);
             load.execute(recovered.index());
             wakeOwner.run();
         }

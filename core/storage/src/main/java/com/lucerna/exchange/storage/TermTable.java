@@ -50,6 +50,11 @@ final class TermTable {
         lastIndex = suffix.lastIndex;
     }
 
+    /** Appends entries of the last entry's term through {@code newLastIndex}. */
+    void extendLastTerm(long newLastIndex) {
+        lastIndex = newLastIndex;
+    }
+
     /** Removes the entries after {@code newLastIndex}, which is at least the base index. */
     void truncate(long newLastIndex) {
         checkRange(newLastIndex, getBaseIndex());

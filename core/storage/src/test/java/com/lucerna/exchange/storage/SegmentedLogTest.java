@@ -107,6 +107,65 @@ class SegmentedLogTest {
     }
 
     @Test
+    void readsSegmentsBeforeTheCheckpointInAnyOrder() {
+        List<Entry> expected = appendEntriesOfOneTerm();
+        var restarted = new TestLog(volume, SETTINGS, 140);
+        for (int index = expected.size(); index > 0; index--) {
+            assertThat(restarted.read(index)).isEqualTo(expected.get(index - 1));
+        }
+        assertThat(restarted.log.getDamagedIndex()).isZero();
+    }
+
+    @Test
+    void truncatesInsideASegmentThatIsNotValidatedYet() {
+        List<Entry> original = appendEntriesOfOneTerm();
+        for (int keptCount = 1; keptCount < 140; keptCount += 7) {
+            var restarted = new TestLog(volume.createCopy(), SETTINGS, 140);
+            restarted.log.truncateSuffix(keptCount + 1L);
+            // The validation runs after the new header is written, and before any new entry is.
+            restarted.runAgents(2000);
+            List<Entry> expected = new ArrayList<>(original.subList(0, keptCount));
+            expected.addAll(restarted.appendDurably(150));
+            assertThat(restarted.readAll()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void findsDamageBeforeTheCheckpointWithoutARead() {
+        List<Entry> expected = appendEntriesOfOneTerm();
+        flipBit(volume, Segment.getName(4), 2000);
+        var restarted = new TestLog(volume, SETTINGS, 140);
+        assertThat(restarted.log.getDiskCondition()).isEqualTo(DiskCondition.INTACT);
+        restarted.runAgents(2000);
+
+        int damagedIndex = (int) restarted.log.getDamagedIndex();
+        assertThat(damagedIndex).isBetween(1, 139);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(restarted.reader.tryRead(damagedIndex)).isFalse();
+            restarted.runAgents(1);
+        }
+        restarted.log.prunePrefix(damagedIndex);
+        restarted.runAgents(20);
+        assertThat(new TestLog(volume, SETTINGS).readAll()).isEqualTo(expected.subList(damagedIndex, expected.size()));
+    }
+
+    @Test
+    void findsDamageAfterTheCheckpointAtTheStart() {
+        appendEntriesOfOneTerm();
+        flipBit(volume, Segment.getName(4), 2000);
+        assertThat(new TestLog(volume, SETTINGS, 60).log.getDiskCondition()).isEqualTo(DiskCondition.DAMAGED);
+    }
+
+    private List<Entry> appendEntriesOfOneTerm() {
+        var test = new TestLog(volume, SETTINGS);
+        for (int count = 0; count < 150; count++) {
+            assertThat(test.tryAppend(new Entry(1, 200 + count))).isTrue();
+            test.runAgents(5);
+        }
+        return test.readAll();
+    }
+
+    @Test
     void stopsAfterAFailedSync() {
         var test = new TestLog(new CrashingVolume(volume, new SplittableRandom(1), 40), SETTINGS);
         assertThatThrownBy(() -> test.appendDurably(100)).isInstanceOf(UncheckedIOException.class);

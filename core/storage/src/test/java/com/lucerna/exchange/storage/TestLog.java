@@ -35,7 +35,11 @@ final class TestLog {
     final LogReader reader;
 
     TestLog(Volume volume, LogSettings settings) {
-        log = SegmentedLog.open(volume, settings, new Metrics(), () -> {}, () -> {}, () -> {});
+        this(volume, settings, 0);
+    }
+
+    TestLog(Volume volume, LogSettings settings, long checkpointIndex) {
+        log = SegmentedLog.open(volume, settings, checkpointIndex, new Metrics(), () -> {}, () -> {}, () -> {});
         reader = log.openReader();
     }
 

@@ -131,7 +131,7 @@ final class ConsensusParts {
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));
         electability = new Electability(spec, raft, replica, orderPort, clock.nanoTime());
-        pruner = new LogPruner(spec, this, isLogSpaceLow);
+        pruner = new LogPruner(spec, this, operatorLog.damagedIndexSupplier(), isLogSpaceLow);
         status = new StatusPublisher(spec, this);
     }
 }

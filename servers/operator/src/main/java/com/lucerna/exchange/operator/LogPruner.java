@@ -4,14 +4,17 @@ import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /** Frees log space, and tells the snapshot agent when little is left. */
 final class LogPruner {
     private final OperatorSpec spec;
     private final ConsensusParts parts;
+    private final LongSupplier damagedIndexSupplier;
     private final AtomicBoolean isLogSpaceLow;
 
-    LogPruner(OperatorSpec spec, ConsensusParts parts, AtomicBoolean isLogSpaceLow) {
+    LogPruner(OperatorSpec spec, ConsensusParts parts, LongSupplier damagedIndexSupplier, AtomicBoolean isLogSpaceLow) {
+        this.damagedIndexSupplier = damagedIndexSupplier;
         this.spec = spec;
         this.parts = parts;
         this.isLogSpaceLow = isLogSpaceLow;
@@ -19,6 +22,11 @@ final class LogPruner {
 
     /** Prunes behind a checkpoint that a majority holds, except what a connected operator needs while space lasts. */
     void pruneLog() {
+        long damagedIndex = damagedIndexSupplier.getAsLong();
+        if (damagedIndex > parts.log.getBaseIndex() && damagedIndex <= parts.raft.getCommitIndex()) {
+            parts.log.prunePrefix(damagedIndex);
+        }
+
         isLogSpaceLow.set(parts.logSpace.isLow());
         SnapshotStatus status = parts.snapshots.getStatus();
         long index =

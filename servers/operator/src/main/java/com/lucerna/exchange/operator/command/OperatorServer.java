@@ -90,6 +90,7 @@ final class OperatorServer {
         log = SegmentedLog.open(
                 volumes.logVolume(),
                 logSettings,
+                SnapshotPreload.findCheckpointIndex(volumes.snapshotVolume(), generation),
                 metrics,
                 writerLoop::wake,
                 backgroundLoop::wake,
@@ -110,7 +111,7 @@ final class OperatorServer {
                         SystemEpochClock.INSTANCE,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         metrics),
-                new OperatorLog(log, new LogSpace(log::getFreeBytes, logSettings.maxBytes())),
+                new OperatorLog(log, new LogSpace(log::getFreeBytes, logSettings.maxBytes()), log::getDamagedIndex),
                 new CheckpointResources(
                         volumes.snapshotVolume(),
                         deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
@@ -155,7 +156,7 @@ final class OperatorServer {
         writerLoop.start(log.getWriterAgent());
         backgroundLoop.start(log.getBackgroundAgent());
         node.getAgents().forEach((role, agent) -> getLoop(role).start(agent));
-        WarmUp.startLeaderWarmUp();
+        WarmUp.startBackgroundWarmUp();
         return telemetry;
     }
 

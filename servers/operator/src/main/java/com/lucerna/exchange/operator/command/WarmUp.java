@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.JarFile;
 import java.util.zip.ZipEntry;
@@ -23,6 +24,9 @@ final class WarmUp {
             List.of("operator/", "consensus/", "engine/", "protocol/", "storage/", "transport/");
     private static final String CLASS_SUFFIX = ".class";
 
+    /** Small enough for the pages in which ZGC allocates ordinary objects. */
+    private static final int HEAP_BLOCK_BYTES = 4000;
+
     private WarmUp() {}
 
     /** Compiles the engine while the snapshot loads, so that the replay starts at full speed. */
@@ -30,11 +34,28 @@ final class WarmUp {
         startThread(Engines::warmUpCompiler);
     }
 
-    static void startLeaderWarmUp() {
+    /** Starts what the replay does not wait for. */
+    static void startBackgroundWarmUp() {
         startThread(() -> {
             loadClasses();
             InputWarmUp.queueSyntheticInputs();
+            touchHeap();
+            ClassArchive.saveIfUnusable();
         });
+    }
+
+    /**
+     * Grows the heap to the MiB that {@code -Dlucerna.heap.touch.mib} gives, so that no allocation on the order path takes a page
+     * fault. {@code -XX:+AlwaysPreTouch} would delay the start by a second for each GiB. It needs {@code -XX:-ZUncommit}.
+     */
+    @SuppressWarnings("ModifiedButNotUsed") // The list keeps the collector from reusing the blocks.
+    private static void touchHeap() {
+        Runtime runtime = Runtime.getRuntime();
+        long targetBytes = Math.min(Long.getLong("lucerna.heap.touch.mib", 0) << 20, runtime.maxMemory() / 2);
+        List<byte[]> blocks = new ArrayList<>();
+        while (runtime.totalMemory() < targetBytes) {
+            blocks.add(new byte[HEAP_BLOCK_BYTES]);
+        }
     }
 
     /** Does nothing with {@code -Dlucerna.warmup=false}, for tests that restart often and measure no latency. */

@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** The matching thread: executes the pipeline's slots, and between them the feed agent's queries. */
 public final class EngineAgent implements Agent {
     private static final int MAX_SLOTS_PER_FEED_QUERY = 16;
+
+    /** With this many slots waiting, the consensus agent's poll in each millisecond spares this thread a system call. */
+    private static final int MIN_REPLAY_BACKLOG_COUNT = 512;
+
     private static final long GAUGE_INTERVAL_NS = 50_000_000;
 
     private final Pipeline pipeline;
     private final PrefetchHints.Reader hints;
+    private final SlotPrefetcher slotPrefetcher;
     private final FeedQueries feedQueries;
     private final NanoClock clock;
     private final Runnable wakeConsensus;
@@ -48,6 +53,7 @@ public final class EngineAgent implements Agent {
             Pipeline pipeline, FeedQueries feedQueries, NanoClock clock, Runnable wakeConsensus, Metrics metrics) {
         this.pipeline = pipeline;
         hints = pipeline.getHints().new Reader();
+        slotPrefetcher = new SlotPrefetcher(pipeline);
         this.feedQueries = feedQueries;
         this.clock = clock;
         this.wakeConsensus = wakeConsensus;
@@ -63,10 +69,13 @@ public final class EngineAgent implements Agent {
     public int doWork() {
         int workCount = 0;
         for (Slot slot; workCount < MAX_SLOTS_PER_FEED_QUERY && (slot = pipeline.peekUnexecuted()) != null; ) {
+            slotPrefetcher.prefetchSlots();
             executeSlot(slot);
             executedIndex = slot.index;
             pipeline.markExecuted();
-            wakeConsensus.run();
+            if (pipeline.peekUnexecuted(MIN_REPLAY_BACKLOG_COUNT) == null) {
+                wakeConsensus.run();
+            }
             workCount++;
         }
         areGaugesStale |= workCount > 0;

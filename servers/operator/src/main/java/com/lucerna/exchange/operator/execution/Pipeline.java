@@ -102,6 +102,18 @@ public final class Pipeline {
         return peekSlot(executed.getValue() + distance, submitted.getValue());
     }
 
+    /** Fills {@code group} with the next slots to execute, and returns true, if that many are submitted. */
+    boolean tryPeekUnexecuted(Slot[] group) {
+        long first = executed.getValue();
+        if (submitted.getValue() - first < group.length) {
+            return false;
+        }
+        for (int i = 0; i < group.length; i++) {
+            group[i] = getSlot(first + i);
+        }
+        return true;
+    }
+
     public void markExecuted() {
         executedOutputBytes.add(getSlot(executed.getValue()).getOutput().getLength());
         executed.increment();

@@ -49,6 +49,7 @@ final class HistoryCopier {
         try (SegmentedLog log = SegmentedLog.open(
                 new DirectVolume(target.logDirectory(), ownerId),
                 settings,
+                0,
                 new Metrics(),
                 () -> {},
                 () -> {},

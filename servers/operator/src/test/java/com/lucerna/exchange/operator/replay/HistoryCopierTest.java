@@ -21,6 +21,7 @@ class HistoryCopierTest {
         try (SegmentedLog log = SegmentedLog.open(
                 new DirectVolume(target.logDirectory(), "owner"),
                 settings,
+                0,
                 new Metrics(),
                 () -> {},
                 () -> {},

@@ -14,6 +14,7 @@ import com.lucerna.exchange.operator.sequencer.LogSpace;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
+import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
@@ -80,7 +81,14 @@ public final class OperatorServer extends Server {
         disks.forEach(SimulatedDisk::clearReportedError);
         var metrics = new Metrics();
         Runnable wake = process::wake;
-        SegmentedLog newLog = SegmentedLog.open(disks.getFirst(), logSettings, metrics, wake, wake, wake);
+        SegmentedLog newLog = SegmentedLog.open(
+                disks.getFirst(),
+                logSettings,
+                SnapshotPreload.findCheckpointIndex(disks.getLast(), spec.getGeneration()),
+                metrics,
+                wake,
+                wake,
+                wake);
         log = newLog;
         durableIndex = newLog.getDurableIndex();
         checkedCommitIndex = 0;
@@ -98,7 +106,8 @@ public final class OperatorServer extends Server {
                         metrics),
                 new OperatorLog(
                         new FaultyLog(newLog, environment.plantedBug(), this::recordLogProgress),
-                        new LogSpace(newLog::getFreeBytes, environment.shape().logBudgetBytes())),
+                        new LogSpace(newLog::getFreeBytes, environment.shape().logBudgetBytes()),
+                        newLog::getDamagedIndex),
                 new CheckpointResources(
                         disks.getLast(),
                         SnapshotSettings.DEFAULTS,

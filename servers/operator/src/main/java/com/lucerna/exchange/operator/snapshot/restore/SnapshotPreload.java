@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.snapshot.restore;
 
 import com.lucerna.exchange.engine.EngineRestorer;
+import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
 import com.lucerna.exchange.operator.snapshot.format.BlockIo;
@@ -31,14 +32,26 @@ public final class SnapshotPreload {
     /** Returns nothing if {@code volume} has no such snapshot. It changes no file. */
     public static Optional<SnapshotPreload> startPreload(
             Volume volume, IntFunction<EngineRestorer> restorerFactory, Executor executor) {
-        var files = new SnapshotFiles(volume, new BlockIo(SnapshotSettings.DEFAULTS.ioBlockKib()));
-        Optional<SnapshotPreload> preload = files.listEpochs(SnapshotFiles.MANIFEST).descendingSet().stream()
-                .filter(files.listEpochs(SnapshotFiles.CERTIFICATE)::contains)
-                .flatMap(epoch -> files.readManifest(SnapshotFiles.getBaseName(epoch)).stream())
-                .findFirst()
-                .map(SnapshotPreload::new);
+        Optional<SnapshotPreload> preload = findCertifiedManifest(volume).map(SnapshotPreload::new);
         preload.ifPresent(started -> executor.execute(() -> started.loadState(volume, restorerFactory)));
         return preload;
+    }
+
+    /** Returns the last entry in the log of {@code generation} that such a snapshot covers, or 0. */
+    public static long findCheckpointIndex(Volume volume, int generation) {
+        return findCertifiedManifest(volume)
+                .map(manifest -> manifest.header().address())
+                .filter(address -> address.generation() == generation)
+                .map(LogAddress::index)
+                .orElse(0L);
+    }
+
+    private static Optional<SnapshotManifest> findCertifiedManifest(Volume volume) {
+        var files = new SnapshotFiles(volume, new BlockIo(SnapshotSettings.DEFAULTS.ioBlockKib()));
+        return files.listEpochs(SnapshotFiles.MANIFEST).descendingSet().stream()
+                .filter(files.listEpochs(SnapshotFiles.CERTIFICATE)::contains)
+                .flatMap(epoch -> files.readManifest(SnapshotFiles.getBaseName(epoch)).stream())
+                .findFirst();
     }
 
     private void loadState(Volume volume, IntFunction<EngineRestorer> restorerFactory) {
