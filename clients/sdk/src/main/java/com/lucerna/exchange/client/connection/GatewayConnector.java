@@ -89,6 +89,7 @@ public final class GatewayConnector implements LinkListener {
     private int searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
     private long nextSearchMs = Long.MIN_VALUE;
     private int establishedIndex;
+    private InetSocketAddress establishedAddress;
 
     public GatewayConnector(Session session, ConnectionContext context, ConnectionOptions options) {
         this.session = session;
@@ -98,6 +99,7 @@ public final class GatewayConnector implements LinkListener {
                 IntStream.range(0, options.gateways().size()).boxed().toList());
         Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), context.random);
         orderIndex = gatewayOrder.size() - 1;
+        establishedAddress = getAddress(establishedIndex);
         balancer = new GatewayBalancer(
                 context,
                 options,
@@ -155,12 +157,21 @@ public final class GatewayConnector implements LinkListener {
         }
         nextSearchMs = context.getNowMs() + context.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
         searchIntervalMs = Math.min(2 * searchIntervalMs, MAX_SEARCH_INTERVAL_MS);
-        isSearching = true;
-        moveTo((orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size());
+        int targetIndex =
+                (orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size();
+        if (context.unavailableGateways.tryStartSearch(getAddress(targetIndex), context.getNowMs())) {
+            isSearching = true;
+            moveTo(targetIndex);
+        }
+    }
+
+    private InetSocketAddress getAddress(int gatewayOrderIndex) {
+        return options.gateways().get(gatewayOrder.get(gatewayOrderIndex));
     }
 
     /** Records that the cluster has answered through the present gateway. */
     public void handleService() {
+        context.unavailableGateways.removeGateway(establishedAddress);
         isGatewayCutOff = false;
         searchIntervalMs = MIN_SEARCH_INTERVAL_MS;
         nextSearchMs = Long.MIN_VALUE;
@@ -256,18 +267,20 @@ public final class GatewayConnector implements LinkListener {
         orderIndex = (orderIndex + 1) % gatewayOrder.size();
         deadlineMs =
                 context.getNowMs() + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
-        candidate = context.network.connect(options.gateways().get(getGatewayIndex()), LinkKind.CLIENT, this);
+        candidate = context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this);
     }
 
     private void failAttempt(String reason) {
         closeCandidate();
+        InetSocketAddress address = getAddress(orderIndex);
         if (isSearching && established != null) {
+            context.unavailableGateways.addGateway(address, context.getNowMs());
             isSearching = false;
             isConnecting = false;
             orderIndex = establishedIndex;
             return;
         }
-        InetSocketAddress address = options.gateways().get(getGatewayIndex());
+
         int completedRounds = ++failureCount / options.gateways().size();
         if (completedRounds == 0) {
             startAttempt();
@@ -372,6 +385,7 @@ public final class GatewayConnector implements LinkListener {
                 }
                 established = link;
                 establishedIndex = orderIndex;
+                establishedAddress = getAddress(orderIndex);
                 handleService();
                 balancer.handleLogin(orderIndex);
                 session.handleLogin(link, reply);
