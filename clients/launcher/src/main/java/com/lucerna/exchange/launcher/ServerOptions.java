@@ -23,7 +23,13 @@ final class ServerOptions {
                 List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=16g"));
 
         if (node.kind() == Node.Kind.ARCHIVE) {
-            options.addAll(List.of("-XX:+UseZGC", "-Xmx2g"));
+            // A concurrent collector would take a third of an archive's CPU time.
+            options.addAll(List.of(
+                    "-XX:+UseSerialGC",
+                    "-Xmx2g",
+                    "-Xmn1g",
+                    "-XX:+UseCompactObjectHeaders",
+                    "-XX:+UseTransparentHugePages"));
         } else if (node.kind() == Node.Kind.REGISTRY) {
             options.addAll(List.of("-XX:+UseSerialGC", "-Xmx2g"));
         } else {

@@ -2,8 +2,6 @@ package com.lucerna.exchange.archive;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * The {@code [archive]} table of {@code settings.toml}.
  *
@@ -20,10 +18,5 @@ public record ArchiveSettings(int retentionDays, int snapshotIntervalS, int down
         checkRange("snapshot_interval_s", snapshotIntervalS, 1, 86_400);
         checkRange("download_mib_per_second", downloadMibPerSecond, 1, 10_000);
         checkRange("hole_timeout_ms", holeTimeoutMs, 100, 86_400_000);
-    }
-
-    /** Returns the log time before which data has expired at {@code nowMs}. */
-    public long computeExpiryTimeMs(long nowMs) {
-        return retentionDays == 0 ? 0 : Math.max(0, nowMs - TimeUnit.DAYS.toMillis(retentionDays));
     }
 }

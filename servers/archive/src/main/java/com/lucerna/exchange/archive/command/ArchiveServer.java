@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.command;
 
+import com.lucerna.exchange.archive.ArchiveClock;
 import com.lucerna.exchange.archive.ArchiveDirectory;
 import com.lucerna.exchange.archive.ArchiveSettings;
 import com.lucerna.exchange.archive.history.GatewayFillImport;
@@ -55,6 +56,7 @@ final class ArchiveServer {
     private final LogWriter writer;
     private final SnapshotCatalog catalog;
     private final ClusterFinder clusters;
+    private final ArchiveClock archiveClock;
     private final AgentLoop logLoop = new AgentLoop("log-copier").setMaxBlockNs(LOOP_BLOCK_NS);
     private final AgentLoop snapshotLoop = new AgentLoop("snapshot-copier").setMaxBlockNs(LOOP_BLOCK_NS);
     private final AgentLoop indexLoop = new AgentLoop("history-indexer").setMaxBlockNs(LOOP_BLOCK_NS);
@@ -83,15 +85,17 @@ final class ArchiveServer {
         catalog = new SnapshotCatalog(directory.getSnapshotDirectory());
         clusters = new ClusterFinder(deployment, HttpRegistry.createClient(deployment));
         NanoClock clock = SystemNanoClock.INSTANCE;
+        archiveClock = new ArchiveClock(log::getLastTimeMs, System::currentTimeMillis, clock, settings.retentionDays());
+        LongSupplier expiryTimeSupplier = archiveClock::getExpiryTimeMs;
         logCopier = new LogCopier(
                 log, writer, clusters, logLoop.createNetwork(credentials), clock, settings, indexLoop::wake);
-        snapshotCopier =
-                new SnapshotCopier(catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings);
+        snapshotCopier = new SnapshotCopier(
+                catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings, expiryTimeSupplier);
         var store = new IndexStore(
                 directory.getIndexDirectory(),
                 new IndexCheckpoints(directory.getIndexCheckpointDirectory(), RulesVersion.CURRENT),
                 settings.retentionDays());
-        LongSupplier expiryTimeSupplier = () -> settings.computeExpiryTimeMs(System.currentTimeMillis());
+
         indexer = new HistoryIndexer(
                 log,
                 () -> StartState.listStates(deployment, log, catalog),
@@ -173,7 +177,7 @@ final class ArchiveServer {
     }
 
     private long getLagMs() {
-        return Math.max(0, System.currentTimeMillis() - log.getLastTimeMs());
+        return archiveClock.measureLagMs();
     }
 
     private long getIndexLagMs() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the operator that exports the log now
  * @param archivedPosition the last input position that is durable here
- * @param lagMs the wall clock less the log time of the last entry; an idle cluster logs an entry every 500 ms
+ * @param lagMs the age of the last entry; an idle cluster logs an entry every 500 ms
  * @param indexedPosition the last position that history reads cover; 0 during the replay after a start
  * @param holes the missing positions between the first and the last entry
  */

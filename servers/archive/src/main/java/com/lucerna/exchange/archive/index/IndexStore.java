@@ -18,8 +18,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TtlDB;
@@ -34,22 +32,17 @@ public final class IndexStore implements AutoCloseable {
 
     private static final long CACHE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 16 << 10;
-    private static final int BACKGROUND_JOB_COUNT = 4;
+    private static final int BACKGROUND_JOB_COUNT = 8;
     private static final int MEMTABLE_COUNT = 4;
     private static final long MEMTABLE_BYTES = 256 << 20;
 
     /** Spreads the writeback of new files, which would otherwise delay other users of the disk. */
     private static final int BYTES_PER_SYNC = 64 << 10;
 
-    /** RocksDB tunes the rate between a twentieth of this and all of it, by demand. */
-    private static final long MAX_WRITE_BYTES_PER_SECOND = 400 << 20;
-
-    private static final long REFILL_PERIOD_US = 3000;
-
     private final LRUCache cache;
     private final Options options;
     private final WriteOptions writeOptions;
-    private final RateLimiter rateLimiter;
+
     private final Path databaseDirectory;
     private final IndexCheckpoints checkpoints;
     private final int retentionSeconds;
@@ -71,12 +64,7 @@ public final class IndexStore implements AutoCloseable {
         RocksDB.loadLibrary();
         this.checkpoints = checkpoints;
         databaseDirectory = directory.resolve("rows");
-        rateLimiter = new RateLimiter(
-                MAX_WRITE_BYTES_PER_SECOND,
-                REFILL_PERIOD_US,
-                RateLimiter.DEFAULT_FAIRNESS,
-                RateLimiterMode.WRITES_ONLY,
-                /* autoTune= */ true);
+
         retentionSeconds = Math.toIntExact(TimeUnit.DAYS.toSeconds(retentionDays));
         cache = new LRUCache(CACHE_BYTES);
         writeOptions = new WriteOptions().setDisableWAL(true);
@@ -92,7 +80,6 @@ public final class IndexStore implements AutoCloseable {
                 .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 .setWriteBufferSize(MEMTABLE_BYTES)
-                .setRateLimiter(rateLimiter)
                 .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
                 .setBytesPerSync(BYTES_PER_SYNC)
                 .setPeriodicCompactionSeconds(retentionSeconds / 4)
@@ -205,6 +192,6 @@ public final class IndexStore implements AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(database, options, writeOptions, cache, rateLimiter);
+        CloseHelper.closeAll(database, options, writeOptions, cache);
     }
 }

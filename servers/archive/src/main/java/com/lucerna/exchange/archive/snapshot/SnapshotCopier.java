@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class SnapshotCopier implements Agent {
     private final Network network;
     private final NanoClock clock;
     private final ArchiveSettings settings;
+    private final LongSupplier expiryTimeSupplier;
     private @Nullable Transfer transfer;
     private long nextCheckNs;
     private int failureCount;
@@ -43,7 +45,9 @@ public final class SnapshotCopier implements Agent {
             ClusterFinder clusters,
             Network network,
             NanoClock clock,
-            ArchiveSettings settings) {
+            ArchiveSettings settings,
+            LongSupplier expiryTimeSupplier) {
+        this.expiryTimeSupplier = expiryTimeSupplier;
         this.catalog = catalog;
         this.log = log;
         this.clusters = clusters;
@@ -127,7 +131,7 @@ public final class SnapshotCopier implements Agent {
     }
 
     private void deleteExpiredFiles() {
-        long expiryTimeMs = settings.computeExpiryTimeMs(log.getLastTimeMs());
+        long expiryTimeMs = expiryTimeSupplier.getAsLong();
         List<ArchivedSnapshot> snapshots = catalog.listSnapshots();
         Retention.listObsolete(snapshots, log.listRanges(), expiryTimeMs).forEach(catalog::deleteSnapshot);
         Retention.findBase(snapshots, expiryTimeMs).ifPresent(base -> log.deleteSegmentsBefore(base.getPosition()));
