@@ -11,8 +11,9 @@ next, so one listing replaced another. Two changes of one market lost an update 
 | A lock on the administrator's host | It does not cover two hosts |
 | Sign with the exchange's last `adminSequence` + 1, and plan again if that is stale | Chosen. The engine's replay check then acts as a compare-and-set for every command, with no change of rules |
 
-That also removes the administrator's clock, with which one command from a day ahead blocked all others. The clock is
-still used against release 0.1.0, which does not report the sequence, and by the asynchronous `Commands.administer`.
+That also removes the administrator's clock, with which one command from a day ahead blocked all others. The asynchronous
+`Commands.administer` first kept the clock, and so kept that fault for its callers. It now takes the number as an argument. Against
+release 0.1.0, which does not report the sequence, the number comes from log time.
 
 Others of the kind, found by reading the commands:
 

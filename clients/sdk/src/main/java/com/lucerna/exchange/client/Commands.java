@@ -111,12 +111,12 @@ public final class Commands {
         return append(report);
     }
 
-    /** Signs {@code commands} and adds them as one command. Needs the admin scope. */
-    public Commands administer(AdminCommands commands, AdminSigner signer) {
-        return administer(commands, signer, signer.allocateSequence());
-    }
-
-    Commands administer(AdminCommands commands, AdminSigner signer, long adminSequence) {
+    /**
+     * Signs {@code commands} and adds them as one command. Needs the admin scope.
+     *
+     * @param adminSequence from {@link ExchangeStatistics#computeNextAdminSequence}; after {@code STALE_ADMIN_SEQUENCE}, read it again
+     */
+    public Commands administer(AdminCommands commands, AdminSigner signer, long adminSequence) {
         byte[] commandBytes = commands.toByteArray();
         byte[] signature = signer.signCommands(adminSequence, commandBytes);
         AdministerEncoder administer = list.begin(new AdministerEncoder()).adminSequence(adminSequence);

@@ -9,7 +9,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.agrona.concurrent.SystemEpochClock;
 
 /** Creates clients from a deployment directory. Deriving a key or signing needs the administrator's secrets in it. */
 public final class DeploymentClients {
@@ -34,8 +33,7 @@ public final class DeploymentClients {
         SigningKey key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
         return new AdminSigner(
                 deployment.exchange().exchangeId(),
-                message -> key.signMessage(message).toBytes(),
-                SystemEpochClock.INSTANCE);
+                message -> key.signMessage(message).toBytes());
     }
 
     /** Logs in with a derived key and with resubmission; {@link Limits#ADMIN_KEY_ID} is the administrator's. */

@@ -193,9 +193,8 @@ public final class ExchangeClient implements AutoCloseable {
     public CommandResult administer(Supplier<AdminCommands> planner, AdminSigner signer) {
         var deadline = new CallDeadline(timeout);
         while (true) {
-            long lastSequence = getStatistics().adminSequence();
+            long adminSequence = getStatistics().computeNextAdminSequence();
             AdminCommands commands = planner.get();
-            long adminSequence = lastSequence < 0 ? signer.allocateSequence() : lastSequence + 1;
             CommandResult result = execute(new Commands().administer(commands, signer, adminSequence));
             if (result.code() != ResultCode.STALE_ADMIN_SEQUENCE || deadline.hasPassed()) {
                 return result;

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -33,6 +34,11 @@ public record ExchangeStatistics(
         long epochLengthMs,
         long adminSequence,
         int nextAccountId) {
+    /** Returns the number of the next administration. Release 0.1.0 numbers it in Unix microseconds. */
+    public long computeNextAdminSequence() {
+        return adminSequence < 0 ? TimeUnit.MILLISECONDS.toMicros(timeMs) : adminSequence + 1;
+    }
+
     public static ExchangeStatistics decode(DirectBuffer buffer, int offset) {
         ExchangeReplyDecoder reply = Messages.wrapDecoder(new ExchangeReplyDecoder(), buffer, offset);
         return new ExchangeStatistics(

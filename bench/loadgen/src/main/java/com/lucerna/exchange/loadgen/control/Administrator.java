@@ -15,6 +15,7 @@ import com.lucerna.exchange.loadgen.session.ClientSession;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.loadgen.session.RunContext;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
@@ -76,7 +77,11 @@ public final class Administrator implements AutoCloseable {
 
     /** Executes commands under one signature. Calls take turns, because the signatures are numbered. */
     public synchronized void administer(AdminCommands commands) {
-        CommandResult result = runTask(() -> session.executeCommand(batch -> batch.administer(commands, signer)));
+        CommandResult result;
+        do {
+            long sequence = readStatistics().computeNextAdminSequence();
+            result = runTask(() -> session.executeCommand(batch -> batch.administer(commands, signer, sequence)));
+        } while (result.code() == ResultCode.STALE_ADMIN_SEQUENCE);
         if (!result.isOk()) {
             throw new UserInputException("The exchange rejected administration command number " + (result.value() + 1)
                     + " of " + commands.getCount() + " with code=" + result.code());

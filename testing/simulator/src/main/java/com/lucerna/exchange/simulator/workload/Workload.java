@@ -85,8 +85,7 @@ public final class Workload {
         List<SessionGroup> groups = List.of(startClientProcess(fabric), startClientProcess(fabric));
         signer = new AdminSigner(
                 identity.getConfig().exchangeId(),
-                message -> identity.getAdministratorKey().signMessage(message).toBytes(),
-                hosts.getFirst().getEpochClock());
+                message -> identity.getAdministratorKey().signMessage(message).toBytes());
         var noStreams = new SessionListener() {};
         administrator = new CheckedSession(
                 scheduler, checks, groups.getFirst(), createOptions(identity, ADMIN_KEY_ID), 1, noStreams);
@@ -154,7 +153,7 @@ public final class Workload {
         treasury.fundAccounts();
         administrator.session.connect();
         waitUntil("the administrator's login", administrator.session::hasLoggedIn);
-        submitUntilAcknowledged(administrator, () -> new Commands().administer(createSetUpCommands(), signer));
+        submitUntilAcknowledged(administrator, () -> new Commands().administer(createSetUpCommands(), signer, 1));
         oracle.session.connect();
         traders.forEach(Trader::connect);
         waitUntil("all logins", () -> listSessions().allMatch(client -> client.session.hasLoggedIn()));

@@ -3,16 +3,13 @@ package com.lucerna.exchange.system.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.AdminCommands;
-import com.lucerna.exchange.client.AdminSigner;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.MarketState;
-import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
-import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,13 +112,11 @@ final class AdministrationTest {
 
     @Test
     void commandFromAClockADayAheadBlocksNoLaterOne() {
-        Deployment deployment = exchange.getDeployment();
-        var key = DeploymentIdentities.loadSigningKey(deployment, Deployment.ADMINISTRATOR_NAME);
-        var signer = new AdminSigner(
-                deployment.exchange().exchangeId(),
-                message -> key.signMessage(message).toBytes(),
-                () -> System.currentTimeMillis() + 86_400_000);
-        var command = new Commands().administer(new AdminCommands().setWithdrawalsPaused(false), signer);
+        var command = new Commands()
+                .administer(
+                        new AdminCommands().setWithdrawalsPaused(false),
+                        DeploymentClients.createAdminSigner(exchange.getDeployment()),
+                        (System.currentTimeMillis() + 86_400_000) * 1000);
         assertThat(administrator.execute(command).isOk()).isTrue();
         runCommand("admin revoke-key 10").expectSuccess();
     }
