@@ -126,12 +126,16 @@ existed then. Its verdicts are model-labelled. The two repairs are its own, and 
 Both repairs can fail. `CatchUpTargetTest` does when each save renews the wait again, and the commit check reports the
 revoked commits of `RollbackTest` when their exemption is removed.
 
-## Bounds of the true time, funding and the fund's reserve
+## Bounds of the true time, funding, the fund's reserve and receipts
 
 | Change | Verdict |
 | --- | --- |
 | `ClockJumpTest.ordersContinueWhileLogTimeFollowsALastingForwardStep` steps by a day in place of an hour | As strict: an hour is now confirmed after 36 s, and a day keeps the jump at 600 s, under load |
 | `LogClockTest`, `StepFilterTest` | Exact values for the changed policy. They also assert the bounds |
+| `LimitsTest` applies five funding rates in place of six | As strict: the sixth did nothing. `FundingLimitTest` requires its refusal |
+| One case each of `SolvencyScenarioTest` and `BoundaryTest` has a fund of 2,000 in place of 500 | The same haircuts: a quarter of the fund pays |
+| The gateway tests' `TestOperator` reports a time that advances | No assertion changed. Its constant time looked like a step |
+| `WithdrawalTest` takes its backup after the operators have stopped | It had restored a backup that lacked checkpoints, and expected service. A further step now requires that such a backup is refused |
 
 ## Earlier publication of feed events
 
@@ -141,7 +145,3 @@ It shifted the simulator's random draws, which exposed two tests that depended o
 | --- | --- |
 | `ClockJumpTest` accepts an alarm with `offsetMs=-3600000` | As strict: that is the exact offset, which the prefix `-359` excluded. The number of digits is now checked too |
 | `CatchUpTargetTest` slows the restarted follower's snapshot disk for 5 s | As strict: every assertion is unchanged. Its precondition was a race between the follower's load and the leader's status. It still fails when each save renews the wait |
-
-| `LimitsTest` applies five funding rates in place of six | As strict: the sixth did nothing. `FundingLimitTest` requires its refusal |
-| One case each of `SolvencyScenarioTest` and `BoundaryTest` has a fund of 2,000 in place of 500 | The same haircuts: a quarter of the fund pays |
-| The gateway tests' `TestOperator` reports a time that advances | No assertion changed. Its constant time looked like a step |

@@ -40,7 +40,23 @@ of 60 on 32 cores, and all copies were on one disk.
 The third registry also served a running cluster. Writes are serial, so this is 100 to 170 a second. Group commit is the
 next step if a workload needs more. The start time grows with the history.
 
+## Two old copies
+
+They looked like a valid registry, which then took deposits under numbers that the engine had credited already.
+
+| Option | Verdict |
+| --- | --- |
+| A third copy of the head, beside the keys | An image of the host rolls it back too |
+| The registry reads the operators' status ports | Those are not authenticated, and it needs a new link to each cluster |
+| Operators report their deposit cursor and registered epoch | Misses lost payments, and old copies that have grown since. One false operator could stop the registry |
+| Operators return a receipt that the registry authenticated | Chosen. It covers every kind of entry, and nobody can forge it, so one is enough |
+
+A registry cannot wait for a receipt without limit, because claims must work while the cluster is down. It waits 2 s. An operator
+does not sync its receipt, to keep syncs off the log's disk, so after a power loss it may be half a minute old.
+
+The refusal needed a way out, because every real backup is old. An accepted loss is an entry that voids the earlier receipts.
+
 ## Limits
 
-Two copies that are both old look like a valid registry. A mirror that is put back to an image with an entry that was
+A mirror that is put back to an image with an entry that was
 never confirmed, after another took its number, has a different history: the registry stops, and a person removes it.

@@ -106,6 +106,11 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
+    public JournalReceipt renewReceipt(JournalReceipt earlier) {
+        return client.postResource("receipts", earlier, JournalReceipt.class);
+    }
+
+    @Override
     public void close() {
         client.close();
     }

@@ -59,4 +59,7 @@ public interface Registry {
 
     /** Pays the proven total, less what was already paid, to the account's own wallet. Anyone may submit a proof. */
     ClaimReceipt claimWithdrawal(WithdrawalProof proof);
+
+    /** Returns the present receipt. If {@code earlier} proves that entries are lost, the registry stops answering. */
+    JournalReceipt renewReceipt(JournalReceipt earlier);
 }

@@ -58,7 +58,10 @@ public final class OperatorNode {
         var isLogSpaceLow = new AtomicBoolean();
         snapshots = createSnapshotAgent(spec, runtime, checkpoints, isLogSpaceLow);
         var registry = new RegistryPoller(
-                checkpoints.registryAccess().registry(), runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS));
+                checkpoints.registryAccess().registry(),
+                checkpoints.registryAccess().receiptRenewal(),
+                runtime.nanoClock(),
+                runtime.getWaker(AgentRole.CONSENSUS));
         var engine = new EngineAgent(
                 pipeline, feedQueries, runtime.nanoClock(), runtime.getWaker(AgentRole.CONSENSUS), runtime.metrics());
         var orderNetworks = new OrderNetworks(

@@ -6,6 +6,7 @@ import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.checkpoint.Ed25519Signature;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaf;
 import com.lucerna.exchange.client.Decimals;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.Deposit;
@@ -19,6 +20,7 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.Wallet;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +136,20 @@ final class Ledger {
         var deposit = new Deposit(lastNumber + 1, request.accountId(), request.amount());
         insertDeposit(deposit, getDepositedTotal(lastNumber), request.requestId());
         return deposit;
+    }
+
+    /**
+     * Fills the numbers of lost deposits with deposits to the insurance fund that have the same sum. The engine ignores those
+     * that it has credited, and the vault covers them again. The first has all but one unit for each of the others.
+     */
+    void replaceLostDeposits(long lastNumber, long lastTotal) {
+        int missingCount = Math.toIntExact(lastNumber - getLastDepositNumber());
+        if (missingCount > 0) {
+            long missingTotal = lastTotal - getDepositedTotal(getLastDepositNumber());
+            applyGrants(
+                    List.of(new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, Math.max(1, missingTotal - (missingCount - 1)))));
+            applyGrants(Collections.nCopies(missingCount - 1, new Grant(Limits.INSURANCE_ACCOUNT_ID, 0, 1)));
+        }
     }
 
     /** Pays what a proven {@code leaf} covers beyond the account's earlier payments. */

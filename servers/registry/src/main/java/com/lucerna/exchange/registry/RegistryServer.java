@@ -30,8 +30,8 @@ public final class RegistryServer implements AutoCloseable {
     private final RequestScheduler scheduler = new RequestScheduler();
     private final InetSocketAddress boundAddress;
 
-    public RegistryServer(Registry registry, InetSocketAddress address, SslContext tls) {
-        this(new RegistryRoutes(registry), address, tls, new UploadBudget());
+    public RegistryServer(StoredRegistry stored, InetSocketAddress address, SslContext tls) {
+        this(new RegistryRoutes(stored.getRegistry(), stored::waitForReceipts), address, tls, new UploadBudget());
     }
 
     /** Serves the mirror's copy of the journal instead. */

@@ -17,6 +17,7 @@ import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -40,6 +41,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private final ClusterTable clusters;
     private final CheckpointTable checkpoints;
 
+    private final Receipts receipts;
     private volatile boolean hasCaughtUp;
 
     /** Creates a registry that answers nothing until {@link #catchUp} has succeeded. */
@@ -49,6 +51,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         ledger = new Ledger(tables, genesis);
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
+        receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
@@ -61,19 +64,48 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     /** Repairs and applies the journal. If both of its copies are empty at the first call, the exchange is new. */
-    public synchronized void catchUp() {
+    public void catchUp() {
+        catchUp(JournalReceipt.NONE);
+    }
+
+    /** Also checks {@code savedReceipt} before the first answer. */
+    synchronized void catchUp(JournalReceipt savedReceipt) {
         tables.catchUp();
         if (!hasCaughtUp) {
-            if (!tables.computeInTransaction(this::initializeTables)) {
+            if (!tables.computeInTransaction(() -> initializeTables(savedReceipt))) {
                 throw new UserInputException("the journal holds only part of a migrated database; migrate that again");
             }
             hasCaughtUp = true;
         }
     }
 
-    /** Returns whether the registry has caught up, and both copies of its journal accept entries. */
+    /** Returns whether the registry has caught up, has lost nothing, and both copies of its journal accept entries. */
     public boolean isHealthy() {
-        return hasCaughtUp && tables.isWritable();
+        return hasCaughtUp && tables.isWritable() && findLostReceipt().isEmpty();
+    }
+
+    /** Returns a receipt for entries that both copies lack. While there is one, the registry answers nothing. */
+    public Optional<JournalReceipt> findLostReceipt() {
+        return receipts.hasSeenLoss() ? tables.computeInTransaction(receipts::findLostReceipt) : Optional.empty();
+    }
+
+    /** Lets the registry go on without the entries of {@link #findLostReceipt}. */
+    public void acceptLoss() {
+        tables.computeInTransaction(() -> {
+            receipts.acceptLoss(receipts.findLostReceipt()
+                    .orElseThrow(() -> new UserInputException("no receipt shows that the registry has lost entries")));
+            return true;
+        });
+    }
+
+    @Override
+    public JournalReceipt renewReceipt(JournalReceipt earlier) {
+        checkCaughtUp();
+        return tables.computeInTransaction(() -> {
+            receipts.checkReceipt(earlier);
+            checkNoLoss();
+            return receipts.createReceipt();
+        });
     }
 
     @Override
@@ -172,7 +204,8 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     /** Returns whether the tables are complete. */
-    private boolean initializeTables() {
+    private boolean initializeTables(JournalReceipt savedReceipt) {
+        receipts.checkReceipt(savedReceipt);
         if (tables.isEmpty()) {
             ledger.putTotals(0, 0);
             clusters.insertInitialCluster();
@@ -181,10 +214,23 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     private <T> T computeInTransaction(Supplier<T> body) {
+        checkCaughtUp();
+        return tables.computeInTransaction(() -> {
+            checkNoLoss();
+            return body.get();
+        });
+    }
+
+    private void checkCaughtUp() {
         if (!hasCaughtUp) {
             throw new RegistryUnavailableException("the registry has not caught up with its mirror yet");
         }
-        return tables.computeInTransaction(body);
+    }
+
+    private void checkNoLoss() {
+        if (receipts.findLostReceipt().isPresent()) {
+            throw new RegistryUnavailableException("both copies of the journal lack confirmed entries");
+        }
     }
 
     private void runInTransaction(Runnable body) {

@@ -37,3 +37,6 @@ CREATE TABLE approvals (
     member_id INTEGER PRIMARY KEY,
     signature BLOB NOT NULL
 ) STRICT;
+CREATE TABLE accepted_losses (
+    number INTEGER PRIMARY KEY
+) STRICT;

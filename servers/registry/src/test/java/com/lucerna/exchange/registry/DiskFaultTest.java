@@ -17,6 +17,7 @@ import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
@@ -38,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the registry has confirmed survives any fault of one copy of its journal. */
+/** What the registry has confirmed survives any fault of one copy of its journal, and it detects two old copies. */
 class DiskFaultTest {
     @TempDir
     Path directory;
@@ -176,6 +177,88 @@ class DiskFaultTest {
             assertThat(registry.isHealthy()).isTrue();
             assertThat(registry.getDeposits(0, 10)).containsExactly(new Deposit(1, ACCOUNT_ID, DEPOSITED_TOTAL));
         }
+    }
+
+    @Test
+    void refusesTwoOldCopiesUntilANewerOneIsBack() throws IOException {
+        byte[] oldContent = Files.readAllBytes(getFile("local"));
+        JournalReceipt receipt = transferAndTakeReceipt();
+        byte[] newContent = Files.readAllBytes(getFile("local"));
+        replaceBothCopies(oldContent);
+
+        try (var stored = openRegistry(directory, GENESIS)) {
+            assertThatThrownBy(() -> stored.getRegistry().renewReceipt(receipt))
+                    .hasMessageContaining("lack confirmed entries");
+            stored.catchUp();
+        }
+        try (var stored = openRegistry(directory, GENESIS)) {
+            assertThatThrownBy(() -> stored.getRegistry().fundAccounts(createFunding(99)))
+                    .hasMessageContaining("lack confirmed entries");
+            assertThat(stored.getRegistry().isHealthy()).isFalse();
+            assertThat(stored.listAlarms()).singleElement().asString().contains("lastDepositNumber=2");
+        }
+
+        Files.write(getFile("mirror"), newContent);
+        restartAndTransfer();
+    }
+
+    @Test
+    void detectsOldCopiesThatHaveGrownSince() throws IOException {
+        byte[] oldContent = Files.readAllBytes(getFile("local"));
+        JournalReceipt receipt = transferAndTakeReceipt();
+        replaceBothCopies(oldContent);
+
+        try (var stored = openRegistry(directory, GENESIS)) {
+            IntStream.range(100, 110).forEach(id -> stored.getRegistry().fundAccounts(createFunding(id)));
+            assertThatThrownBy(() -> stored.getRegistry().renewReceipt(receipt))
+                    .hasMessageContaining("lack confirmed entries");
+        }
+    }
+
+    @Test
+    void ignoresAForgedReceipt() {
+        JournalReceipt receipt = transferAndTakeReceipt();
+        var forged = new JournalReceipt(
+                0,
+                receipt.entryCount() + 1,
+                receipt.hashPrefix(),
+                receipt.lastDepositNumber(),
+                receipt.depositedTotal(),
+                receipt.tag());
+
+        try (var stored = openRegistry(directory, GENESIS)) {
+            assertThat(stored.getRegistry().renewReceipt(forged)).isEqualTo(receipt);
+            assertThatThrownBy(stored.getRegistry()::acceptLoss).hasMessageContaining("no receipt");
+        }
+    }
+
+    @Test
+    void reusesNoDepositNumberAfterAnAcceptedLoss() throws IOException {
+        byte[] oldContent = Files.readAllBytes(getFile("local"));
+        restartAndTransfer();
+        JournalReceipt receipt = transferAndTakeReceipt();
+        replaceBothCopies(oldContent);
+
+        try (var stored = openRegistry(directory, GENESIS)) {
+            SqliteRegistry registry = stored.getRegistry();
+            assertThatThrownBy(() -> registry.renewReceipt(receipt)).isInstanceOf(RegistryUnavailableException.class);
+            registry.acceptLoss();
+            assertThat(registry.renewReceipt(receipt).depositedTotal()).isEqualTo(DEPOSITED_TOTAL + 2);
+            assertThat(registry.fundAccounts(createFunding(99)).lastDepositNumber())
+                    .isEqualTo(4);
+        }
+    }
+
+    private JournalReceipt transferAndTakeReceipt() {
+        try (var stored = openRegistry(directory, GENESIS)) {
+            checkTransfers(stored.getRegistry());
+            return stored.getRegistry().renewReceipt(JournalReceipt.NONE);
+        }
+    }
+
+    private void replaceBothCopies(byte[] content) throws IOException {
+        Files.write(getFile("local"), content);
+        Files.write(getFile("mirror"), content);
     }
 
     private Path getFile(String copyName) {

@@ -21,6 +21,7 @@ import com.lucerna.exchange.operator.service.Futures;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
@@ -102,6 +103,7 @@ final class OperatorServer {
         getLoop(AgentRole.SECOND_ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.ENGINE).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
+        HttpRegistry registry = HttpRegistry.createClient(deployment, name);
         node = new OperatorNode(
                 spec,
                 new AgentRuntime(
@@ -117,11 +119,12 @@ final class OperatorServer {
                         deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),
                         DeploymentIdentities.loadSigningKey(deployment, name),
                         new RegistryAccess(
-                                HttpRegistry.createClient(deployment, name),
+                                registry,
                                 Executors.newSingleThreadExecutor(Thread.ofPlatform()
                                         .name("registry-calls")
                                         .daemon()
-                                        .factory()))),
+                                        .factory()),
+                                new ReceiptFile(registry, deployment.getDataDirectory(name))::renewReceipt)),
                 engineDecorator);
         expectArchives(deployment, name);
         preload.ifPresent(node::setPreload);

@@ -204,7 +204,7 @@ class CertificationTest {
                 FundingRequest.createFaucetRequest(2, Collections.nCopies(1500, new Grant(9, 0, 1))));
         cluster.announceHandoff(5, 2);
         var nowNs = new AtomicLong();
-        var poller = new RegistryPoller(cluster.createRegistryClient(), nowNs::get, () -> {});
+        var poller = new RegistryPoller(cluster.createRegistryClient(), () -> {}, nowNs::get, () -> {});
         poller.doWork();
         for (long cursor : new long[] {0, 1000}) {
             poller.setDepositCursor(cursor);

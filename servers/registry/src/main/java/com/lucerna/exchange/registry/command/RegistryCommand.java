@@ -50,13 +50,21 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
             description = "Instead of serving, copies the database, which may be in use, to a new file.")
     private @Nullable Path backupFile;
 
+    @Option(
+            names = "--accept-loss",
+            description =
+                    "Instead of serving, lets a registry whose two copies are old, and which may be running, go on without the later entries.")
+    private boolean isLossAccepted;
+
     @Override
     public Integer call() throws InterruptedException {
         Deployment deployment = deploymentOption.loadDeployment();
         Path databaseFile =
                 deployment.getDataDirectory(Deployment.REGISTRY_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME);
         try {
-            if (backupFile == null) {
+            if (isLossAccepted) {
+                acceptLoss(deployment, databaseFile);
+            } else if (backupFile == null) {
                 serveRegistry(deployment, databaseFile);
             } else if (Files.exists(databaseFile) && !Files.exists(backupFile)) {
                 DatabaseFiles.copyDatabase(databaseFile, backupFile);
@@ -69,26 +77,39 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
+    private void acceptLoss(Deployment deployment, Path databaseFile) {
+        if (backupFile != null) {
+            throw new UserInputException("--accept-loss and --backup-to exclude each other");
+        }
+        try (StoredRegistry stored = openRegistry(deployment, databaseFile)) {
+            stored.catchUp();
+            stored.getRegistry().acceptLoss();
+        }
+    }
+
+    private static StoredRegistry openRegistry(Deployment deployment, Path databaseFile) {
+        return new StoredRegistry(
+                databaseFile,
+                MirrorLocation.openMirror(deployment),
+                deployment.getKeys(Deployment.REGISTRY_NAME).getDatabaseMarker(),
+                RegistryGenesis.loadGenesis(deployment));
+    }
+
     private static void serveRegistry(Deployment deployment, Path databaseFile) throws InterruptedException {
         Logging.enableServerLogs();
         ExchangeConfig.RegistryConfig config = deployment.exchange().registry();
         var statusAddress = new InetSocketAddress(config.host(), config.statusPort());
-        Path markerFile = deployment.getKeys(Deployment.REGISTRY_NAME).getDatabaseMarker();
-        try (var stored = new StoredRegistry(
-                        databaseFile,
-                        MirrorLocation.openMirror(deployment),
-                        markerFile,
-                        RegistryGenesis.loadGenesis(deployment));
+        try (StoredRegistry stored = openRegistry(deployment, databaseFile);
                 // The ports are bound first, so a second process exits before it opens a file.
                 var server = new RegistryServer(
-                        stored.getRegistry(),
+                        stored,
                         config.resolveAddress(),
                         RegistryServer.createTlsContext(deployment, Deployment.REGISTRY_NAME));
                 var telemetry = new TelemetryServer(
                         statusAddress,
                         createMetrics(stored),
                         stored.getRegistry()::isHealthy,
-                        () -> formatStatus(stored.getRegistry()))) {
+                        () -> formatStatus(stored))) {
             LOGGER.info("registry started: address={} statusAddress={}", server.getAddress(), telemetry.getAddress());
             catchUpPeriodically(stored);
         }
@@ -120,12 +141,14 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private static String formatStatus(SqliteRegistry registry) {
+    private static String formatStatus(StoredRegistry stored) {
+        SqliteRegistry registry = stored.getRegistry();
         boolean isHealthy = registry.isHealthy();
         return findStatus(registry)
                 .map(RegistryJson.MAPPER::<ObjectNode>valueToTree)
                 .orElseGet(RegistryJson.MAPPER::createObjectNode)
                 .put("ready", isHealthy)
+                .set("alarms", RegistryJson.MAPPER.valueToTree(stored.listAlarms()))
                 .toString();
     }
 

@@ -2,12 +2,14 @@ package com.lucerna.exchange.registry.journal;
 
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ public final class JournaledTables implements AutoCloseable {
     private final MirroredJournal journal;
     private final Database database;
     private final List<TableRow> pendingRows = new ArrayList<>();
+    private final LongArrayList hashPrefixes = new LongArrayList();
     private byte[] pendingAttachment = JournalEntry.NO_ATTACHMENT;
     private byte[] attachment = JournalEntry.NO_ATTACHMENT;
     private volatile JournalHead appliedHead;
@@ -48,6 +51,15 @@ public final class JournaledTables implements AutoCloseable {
 
     public boolean isEmpty() {
         return appliedHead.entryCount() == 0;
+    }
+
+    public long getEntryCount() {
+        return appliedHead.entryCount();
+    }
+
+    /** Returns the first 8 bytes of the hash after {@code entryCount} entries, which is 1 to {@link #getEntryCount}. */
+    public synchronized long getHashPrefix(long entryCount) {
+        return hashPrefixes.getLong(Math.toIntExact(entryCount - 1));
     }
 
     /** Makes both copies and the tables equal. While they are equal or a copy is unreachable, it delays no query. */
@@ -145,6 +157,7 @@ public final class JournaledTables implements AutoCloseable {
 
     private void markApplied(JournalEntry entry) {
         appliedHead = entry.computeHead();
+        hashPrefixes.addLong(ByteBuffer.wrap(appliedHead.hash().toBytes()).getLong());
         if (entry.attachment().length > 0) {
             attachment = entry.attachment();
         }

@@ -114,7 +114,8 @@ public final class OperatorServer extends Server {
                         environment.identity().getSigningKey(spec.getGeneration(), spec.operatorId()),
                         new RegistryAccess(
                                 environment.registry().createServerAccess(),
-                                process.createExecutor(this::drawRegistryCallNs))),
+                                process.createExecutor(this::drawRegistryCallNs),
+                                () -> {})),
                 this::wrapEngine);
         node.getAgents().forEach((role, agent) -> {
             switch (role) {

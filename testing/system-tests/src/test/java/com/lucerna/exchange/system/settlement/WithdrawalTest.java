@@ -66,6 +66,7 @@ class WithdrawalTest {
             assertThat(trading.runCommand("checkpoints").expectSuccess())
                     .contains("generation=1", "paid_total=35.000000");
             checkRegistryNeedsItsDatabase(trading, accountId);
+            checkOldBackupIsRefused(trading, accountId);
         }
     }
 
@@ -104,8 +105,7 @@ class WithdrawalTest {
     }
 
     private void checkRegistryNeedsItsDatabase(TradingExchange trading, int accountId) throws IOException {
-        Path backupFile = directory.resolve("registry-backup.db");
-        trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
+
         trading.cluster.killNode(Node.REGISTRY);
         Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(Deployment.REGISTRY_NAME);
         Files.move(dataDirectory, directory.resolve("first-lost-registry"));
@@ -114,6 +114,8 @@ class WithdrawalTest {
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
 
+        Path backupFile = directory.resolve("registry-backup.db");
+        trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
         trading.cluster.killNode(Node.REGISTRY);
         Files.move(dataDirectory, directory.resolve("lost-registry"));
         Files.move(
@@ -130,5 +132,45 @@ class WithdrawalTest {
         trading.exchange.waitUntilRecovered();
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
+    }
+
+    private void checkOldBackupIsRefused(TradingExchange trading, int accountId) throws IOException {
+        Path backupFile = directory.resolve("old-backup.db");
+        trading.runCommand("registry", "--backup-to", backupFile).expectSuccess();
+        depositAndWait(trading, accountId);
+        trading.cluster.listOperators().forEach(trading.cluster::killNode);
+        trading.cluster.killNode(Node.REGISTRY);
+        for (String nodeName : List.of(Deployment.REGISTRY_NAME, MirrorConfig.NODE_NAME)) {
+            Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(nodeName);
+            Files.move(dataDirectory, directory.resolve("newer-" + nodeName));
+            Files.copy(backupFile, Files.createDirectory(dataDirectory).resolve(SqliteRegistry.DATABASE_FILE_NAME));
+        }
+
+        trading.cluster.listOperators().forEach(trading.cluster::startNode);
+        trading.cluster.startNode(Node.REGISTRY);
+        Waits.waitUntil(
+                "the registry raises its alarm",
+                TestExchange.TIMEOUT,
+                () -> trading.cluster
+                        .getStatusClient()
+                        .readStatus(Node.REGISTRY)
+                        .filter(status -> !status.path("alarms").isEmpty())
+                        .isPresent());
+        trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectFailure();
+
+        trading.cluster.waitUntilReady(trading.cluster.listOperators());
+        trading.runCommand("registry", "--accept-loss").expectSuccess();
+        trading.exchange.waitUntilRecovered();
+        depositAndWait(trading, accountId);
+        trading.tradeUntilRegistered();
+    }
+
+    private static void depositAndWait(TradingExchange trading, int accountId) {
+        long expectedCash = trading.buyer.getAccount().cash() + 1_000_000;
+        trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectSuccess();
+        Waits.waitUntil(
+                "the deposit is credited",
+                TestExchange.TIMEOUT,
+                () -> trading.buyer.getAccount().cash() == expectedCash);
     }
 }

@@ -3,5 +3,5 @@ package com.lucerna.exchange.operator.snapshot.registry;
 import com.lucerna.exchange.settlement.Registry;
 import java.util.concurrent.Executor;
 
-/** The registry, and the executor that runs its blocking calls one at a time. */
-public record RegistryAccess(Registry registry, Executor executor) {}
+/** The registry, the executor that runs its blocking calls one at a time, and {@link ReceiptFile#renewReceipt}. */
+public record RegistryAccess(Registry registry, Executor executor, Runnable receiptRenewal) {}

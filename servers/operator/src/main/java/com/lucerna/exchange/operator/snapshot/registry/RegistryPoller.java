@@ -23,6 +23,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     private static final int PAGE_LENGTH = 1000;
 
     private final Registry registry;
+    private final Runnable receiptRenewal;
     private final NanoClock clock;
     private final Runnable wakeConsumer;
     private volatile long depositCursor = -1;
@@ -36,8 +37,9 @@ public final class RegistryPoller implements Agent, RegistryFeed {
 
     private boolean isFailing;
 
-    public RegistryPoller(Registry registry, NanoClock clock, Runnable wakeConsumer) {
+    public RegistryPoller(Registry registry, Runnable receiptRenewal, NanoClock clock, Runnable wakeConsumer) {
         this.registry = registry;
+        this.receiptRenewal = receiptRenewal;
         this.clock = clock;
         this.wakeConsumer = wakeConsumer;
         nextDepositPollNs = clock.nanoTime();
@@ -98,9 +100,14 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     }
 
     private void pollDeposits(long cursor) {
-        deposits = registry.getDeposits(cursor, PAGE_LENGTH).stream()
+        List<RegistryFeed.Deposit> page = registry.getDeposits(cursor, PAGE_LENGTH).stream()
                 .map(deposit -> new RegistryFeed.Deposit(deposit.number(), deposit.accountId(), deposit.amount()))
                 .toList();
+        if (!page.isEmpty()) {
+            // No deposit is credited before a receipt covers it.
+            receiptRenewal.run();
+        }
+        deposits = page;
         nextPageCursor = deposits.size() == PAGE_LENGTH ? cursor + PAGE_LENGTH : Long.MAX_VALUE;
         nextDepositPollNs = clock.nanoTime() + DEPOSIT_INTERVAL_NS;
         if (!deposits.isEmpty()) {
@@ -109,6 +116,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     }
 
     private void pollAnnouncement() {
+        receiptRenewal.run();
         ClusterHistory clusters = registry.getClusters();
         confirmedGeneration = clusters.getConfirmedCluster().generation();
         pendingAnnouncement = clusters.findPending()

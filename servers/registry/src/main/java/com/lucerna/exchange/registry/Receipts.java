@@ -1,0 +1,65 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import java.util.Optional;
+
+/** Issues receipts, and keeps the one that proves the largest loss of entries. The caller holds a transaction. */
+final class Receipts {
+    private final JournaledTables tables;
+    private final Ledger ledger;
+    private final Digest secret;
+    private volatile JournalReceipt lostReceipt = JournalReceipt.NONE;
+
+    Receipts(JournaledTables tables, Ledger ledger, Digest secret) {
+        this.tables = tables;
+        this.ledger = ledger;
+        this.secret = secret;
+    }
+
+    JournalReceipt createReceipt() {
+        long lastNumber = ledger.getLastDepositNumber();
+        return new JournalReceipt(
+                        getLossCount(),
+                        tables.getEntryCount(),
+                        tables.getHashPrefix(tables.getEntryCount()),
+                        lastNumber,
+                        ledger.getDepositedTotal(lastNumber),
+                        Digest.ZERO)
+                .withTag(secret);
+    }
+
+    void checkReceipt(JournalReceipt receipt) {
+        if (receipt.entryCount() > findLostReceipt().orElse(JournalReceipt.NONE).entryCount() && provesLoss(receipt)) {
+            lostReceipt = receipt;
+        }
+    }
+
+    /** A newer copy of the journal or an accepted loss may have arrived since the receipt did. */
+    Optional<JournalReceipt> findLostReceipt() {
+        return Optional.of(lostReceipt).filter(this::provesLoss);
+    }
+
+    /** Returns whether any receipt has proved a loss since the start. It needs no transaction. */
+    boolean hasSeenLoss() {
+        return lostReceipt.entryCount() > 0;
+    }
+
+    void acceptLoss(JournalReceipt receipt) {
+        ledger.replaceLostDeposits(receipt.lastDepositNumber(), receipt.depositedTotal());
+        tables.putRow("accepted_losses", receipt.lossCount() + 1);
+    }
+
+    private boolean provesLoss(JournalReceipt receipt) {
+        return receipt.entryCount() > 0
+                && (receipt.entryCount() > tables.getEntryCount()
+                        || receipt.hashPrefix() != tables.getHashPrefix(receipt.entryCount()))
+                && receipt.verifyTag(secret)
+                && receipt.lossCount() >= getLossCount();
+    }
+
+    private long getLossCount() {
+        return tables.queryLong("SELECT max(number) FROM accepted_losses");
+    }
+}
