@@ -75,3 +75,12 @@ The first version of this rule let colluders gain at a constant index in 3 of `C
 the basis and the funding rate against a spared account. Neither is now sampled during the grace period.
 
 The two durations are judgments, not measurements.
+
+## A second search
+
+| Fault | Fix |
+| --- | --- |
+| After `restore --accept-loss`, `create-account` gave out an account id and a key id of the lost history again. A secret follows from its key id, so the earlier trader held the new trader's key | The restore skips 10,000 ids of each kind. Deriving secrets from the history id would replace every trader's key; a counter on the administrator's host covers one host |
+| `settle-market` with a misplaced decimal point moved every position's value for good | A price outside the band needs `--outside-band` |
+| `wallet --fund`, repeated after a lost reply, created the money twice | It takes `--request-id`, as `deposit` does |
+| One ticker read on a gateway whose clock was a day ahead erased the 24-hour statistics, and such a step closed the web API's sessions as idle | Reads remove nothing, and idleness uses the monotonic clock |

@@ -8,9 +8,12 @@ import java.nio.file.Path;
  *
  * @param historyId 0 until the first restore, and larger after each
  * @param restoredAtMs the Unix time of the last restore, or 0
+ * @param firstAccountId the lowest id for a new account; a lost history may have given lower ones to traders
+ * @param firstKeyId the same for API keys, whose secrets follow from their ids
  */
-public record ExchangeHistory(int formatVersion, long historyId, long restoredAtMs) {
-    public static final ExchangeHistory ORIGINAL = new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0);
+public record ExchangeHistory(
+        int formatVersion, long historyId, long restoredAtMs, int firstAccountId, int firstKeyId) {
+    public static final ExchangeHistory ORIGINAL = new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, 0, 0);
     public static final String FILE_NAME = "history.toml";
 
     private static final long MAX_TIME_MS = 1L << 48;

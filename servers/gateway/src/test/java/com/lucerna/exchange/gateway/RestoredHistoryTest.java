@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class RestoredHistoryTest {
     private final ShardFixture fixture =
-            new ShardFixture(Watermark.NONE, 0, List.of(), new ExchangeHistory(1, 7, 1_000));
+            new ShardFixture(Watermark.NONE, 0, List.of(), new ExchangeHistory(1, 7, 1_000, 0, 0));
 
     @Test
     void helloNamesTheHistory() {

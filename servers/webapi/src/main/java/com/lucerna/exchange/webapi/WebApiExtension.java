@@ -80,7 +80,8 @@ public final class WebApiExtension implements GatewayExtension {
                     catalog,
                     key -> new WebAccount(
                             group, optionsFactory.apply(key), new UserStream(catalog, settings.quoteAsset(), clock)),
-                    clock,
+                    // A step of the wall clock must not make sessions idle.
+                    () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                     settings.maxSessions());
         });
         stopActions.push(publicData::close);

@@ -7,9 +7,11 @@ import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import java.util.Collections;
@@ -51,8 +53,12 @@ public final class AdminCommand implements Subcommand {
                 description = "Of read, trade, withdraw, oracle and admin. Default: read,trade.")
         private List<Scope> scopes = List.of();
 
+        final ExchangeHistory loadHistory() {
+            return ExchangeHistory.loadHistory(deploymentOption.loadDeployment());
+        }
+
         final String addKey(ExchangeStatistics statistics, int accountId, AdminCommands commands) {
-            int keyId = statistics.maxKeyId() + 1;
+            int keyId = Math.max(statistics.maxKeyId() + 1, loadHistory().firstKeyId());
             commands.issueKey(
                     keyId, accountId, scopes.isEmpty() ? Set.of(Scope.READ, Scope.TRADE) : Set.copyOf(scopes));
             ApiKey key = DeploymentClients.deriveApiKey(deploymentOption.loadDeployment(), keyId);
@@ -87,7 +93,12 @@ public final class AdminCommand implements Subcommand {
         @Override
         String addCommands(ExchangeClient client, AdminCommands commands) {
             ExchangeStatistics statistics = client.getStatistics();
-            int accountId = statistics.nextAccountId();
+            int firstAccountId = loadHistory().firstAccountId();
+            int accountId = Math.max(
+                    statistics.nextAccountId(),
+                    firstAccountId > statistics.maxAccountId() && firstAccountId <= EngineLimits.MAX_ID
+                            ? firstAccountId
+                            : 0);
             return addKey(statistics, accountId, commands.setAccount(accountId, 0, 0));
         }
     }

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.service.Futures;
@@ -14,6 +15,11 @@ import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.OutputChain;
 import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Re-executes a recorded history, and compares each epoch's checkpoint with the expected one. Reading, executing and hashing run on three threads. */
@@ -50,6 +57,8 @@ final class Replayer {
      */
     record Report(
             ClusterState state,
+            int maxAccountId,
+            int maxKeyId,
             long verifiedEpoch,
             int verifiedCount,
             long messageCount,
@@ -86,8 +95,11 @@ final class Replayer {
                     chain,
                     group -> CompletableFuture.supplyAsync(() -> group.readEntries(cursor, lastPosition), reader),
                     group -> CompletableFuture.supplyAsync(() -> hashOutputs(group, chain, observer), hasher));
+            ExchangeReplyDecoder exchange = queryExchange(machine.getEngine());
             return new Report(
                     machine.getState(),
+                    exchange.maxAccountId(),
+                    exchange.maxKeyId(),
                     verifiedEpoch,
                     verifiedCount,
                     messageCount,
@@ -183,5 +195,14 @@ final class Replayer {
         out.println("epoch=" + actual.epoch() + " position=" + actual.inputPosition() + " state_digest="
                 + actual.stateDigest() + " status=" + (expected.isPresent() ? matchStatus : "no_checkpoint"));
         return null;
+    }
+
+    private static ExchangeReplyDecoder queryExchange(Engine engine) {
+        var query = new MessageListWriter();
+        query.end(query.begin(new ExchangeQueryEncoder()));
+        var reply = new UnsafeBuffer(new byte[Engine.MAX_REPLY_LENGTH]);
+        engine.query(
+                0, query.getBuffer(), MessageList.LENGTH_BYTES, query.getLength() - MessageList.LENGTH_BYTES, reply, 0);
+        return Messages.wrapDecoder(new ExchangeReplyDecoder(), reply, 0);
     }
 }

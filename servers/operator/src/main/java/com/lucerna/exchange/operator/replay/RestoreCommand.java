@@ -35,6 +35,9 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand extends OfflineCommand {
     private static final int PROBE_TIMEOUT_MS = 1000;
 
+    /** More than the command line can issue between two checkpoints. */
+    private static final int SKIPPED_ID_COUNT = 10_000;
+
     @Parameters(paramLabel = "SOURCE", description = ReplaySource.DESCRIPTION)
     private String source = "";
 
@@ -85,12 +88,15 @@ public final class RestoreCommand extends OfflineCommand {
                 ? IntStream.range(0, cluster.operators().size()).boxed().toList()
                 : operatorIds.stream().distinct().toList();
         targetIds.forEach(cluster::getOperator);
-        ClusterState state = verifyHistory(deployment, location, out);
+        Replayer.Report report = verifyHistory(deployment, location, out);
+        ClusterState state = report.state();
         out.println(source + " ends at position=" + state.getPosition() + " time="
                 + Instant.ofEpochMilli(state.getTimeMs()) + " epoch=" + state.getEpoch());
         out.println(
                 "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
                         + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.");
+        out.println(
+                "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals.");
         if (!isLossAccepted) {
             out.println(
                     "Nothing was changed. Compare every surviving source, and repeat the command for the latest with --accept-loss.");
@@ -99,11 +105,14 @@ public final class RestoreCommand extends OfflineCommand {
         cluster.operators().forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
         deployment.exchange().gateways().forEach(gateway -> checkStopped(gateway.host(), gateway.statusPort()));
         // Hosts that restore the same source derive the same id.
-        long derivedId = Math.max(ExchangeHistory.loadHistory(deployment).historyId() + 1, state.getTimeMs());
+        ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
+        long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
         var history = new ExchangeHistory(
                 Deployment.FORMAT_VERSION,
                 Objects.requireNonNullElse(historyId, derivedId),
-                Instant.now().toEpochMilli());
+                Instant.now().toEpochMilli(),
+                Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
+                Math.max(previous.firstKeyId(), report.maxKeyId() + 1) + SKIPPED_ID_COUNT);
         installHistory(deployment, location, targetIds, history.historyId(), out);
         // Last, so that an interrupted restore starts no operator and derives the same id when it is repeated.
         history.saveHistory(deployment);
@@ -113,7 +122,7 @@ public final class RestoreCommand extends OfflineCommand {
     }
 
     /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
-    private static ClusterState verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
+    private static Replayer.Report verifyHistory(Deployment deployment, DataLocation location, PrintWriter out) {
         try (var history = new RecordedHistory(deployment, location, null);
                 HttpRegistry registry = HttpRegistry.createClient(deployment)) {
             reportDamage(history, out);
@@ -126,7 +135,7 @@ public final class RestoreCommand extends OfflineCommand {
             if (report.state().getEpoch() <= latestEpoch) {
                 throw createOutdatedSourceError(location.name(), report.state(), latestEpoch);
             }
-            return report.state();
+            return report;
         }
     }
 

@@ -12,10 +12,10 @@ import com.lucerna.exchange.settlement.RegistryStatus;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Shows a wallet, and optionally funds it or exports its key. */
@@ -34,6 +34,9 @@ public final class WalletCommand extends AccountCommand {
             description = "Writes the key that authorizes the wallet's deposits. Needs the administrator's keys.")
     private @Nullable Path keyFile;
 
+    @Mixin
+    private final RequestIdOption requestIdOption = new RequestIdOption();
+
     @Override
     void callRegistry(Registry registry) {
         if (keyFile != null) {
@@ -47,13 +50,13 @@ public final class WalletCommand extends AccountCommand {
                             .toBytes());
         }
         if (fundingAmount != null) {
-            fundWallet(registry, List.of(new Grant(getAccountId(), Decimals.toCashUnits(fundingAmount), 0)));
+            List<Grant> grants = List.of(new Grant(getAccountId(), Decimals.toCashUnits(fundingAmount), 0));
+            requestIdOption.sendRequest(requestId -> fundWallet(registry, requestId, grants));
         }
         printLine(formatWallet(registry.getWallet(getAccountId())));
     }
 
-    private void fundWallet(Registry registry, List<Grant> grants) {
-        long requestId = new SecureRandom().nextLong();
+    private void fundWallet(Registry registry, long requestId, List<Grant> grants) {
         RegistryStatus status = registry.getStatus();
         registry.fundAccounts(
                 status.isFaucetEnabled()

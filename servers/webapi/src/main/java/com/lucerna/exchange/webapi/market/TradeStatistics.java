@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
@@ -71,11 +72,11 @@ final class TradeStatistics {
     }
 
     Bucket sumBuckets(long nowMs, long lastTicks) {
-        removeExpired(nowMs);
+        NavigableMap<Long, Bucket> window = buckets.tailMap(nowMs - WINDOW_MS, true);
         var total =
-                new Bucket(buckets.isEmpty() ? lastTicks : buckets.firstEntry().getValue().openTicks, true);
+                new Bucket(window.isEmpty() ? lastTicks : window.firstEntry().getValue().openTicks, true);
         total.add(lastTicks, lastTicks, 0, 0, 0);
-        buckets.values()
+        window.values()
                 .forEach(bucket ->
                         total.add(bucket.highTicks, bucket.lowTicks, bucket.lots, bucket.tickLots, bucket.tradeCount));
         return total;
@@ -96,7 +97,7 @@ final class TradeStatistics {
                 .put("priceChange", market.formatPrice(lastTicks - openTicks))
                 .put("volume", market.formatQuantity(total.lots))
                 .put("quoteVolume", turnover.toPlainString())
-                .put("openTime", buckets.isEmpty() ? nowMs : buckets.firstKey())
+                .put("openTime", Objects.requireNonNullElse(buckets.ceilingKey(nowMs - WINDOW_MS), nowMs))
                 .put("closeTime", nowMs)
                 .put("count", total.tradeCount);
         if (openTicks > 0) {

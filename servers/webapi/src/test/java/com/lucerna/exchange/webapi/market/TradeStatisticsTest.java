@@ -17,4 +17,13 @@ class TradeStatisticsTest {
         statistics.addTrade(9, 180_000, 102, 100);
         assertThat(statistics.sumBuckets(180_000, 102).lots).isEqualTo(117);
     }
+
+    @Test
+    void readWithAWrongClockLosesNoTrade() {
+        var statistics = new TradeStatistics();
+        statistics.addTrade(1, 60_000, 100, 5);
+
+        assertThat(statistics.sumBuckets(2 * 86_400_000L, 100).lots).isZero();
+        assertThat(statistics.sumBuckets(120_000, 100).lots).isEqualTo(5);
+    }
 }

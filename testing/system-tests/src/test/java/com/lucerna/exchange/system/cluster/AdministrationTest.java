@@ -111,6 +111,20 @@ final class AdministrationTest {
     }
 
     @Test
+    void settlementFarFromTheMarkNeedsConfirmation() {
+        assertThat(runCommand("admin settle-market TEST-USD 100").expectFailure())
+                .contains("--outside-band");
+        assertThat(getMarket("TEST-USD").mode()).isNotIn(MarketMode.SETTLING, MarketMode.DELISTED);
+    }
+
+    @Test
+    void repeatedFundingWithOneRequestIdCreatesMoneyOnce() {
+        runCommand("wallet --account 77 --fund 5 --request-id 1234").expectSuccess();
+        assertThat(runCommand("wallet --account 77 --fund 5 --request-id 1234").expectSuccess())
+                .contains("wallet_balance=5.000000");
+    }
+
+    @Test
     void commandFromAClockADayAheadBlocksNoLaterOne() {
         var command = new Commands()
                 .administer(

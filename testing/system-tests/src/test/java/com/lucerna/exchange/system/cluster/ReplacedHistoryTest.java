@@ -17,6 +17,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.system.settlement.CommandRun;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,11 @@ final class ReplacedHistoryTest extends RunbookFixture {
                         .extracting(OrderState::clientOrderId)
                         .containsExactly("kept");
             }
+
+            assertThat(CommandRun.runCommand(deployment.directory(), "admin", "create-account")
+                            .expectSuccess())
+                    .as("ids that the lost history cannot have issued")
+                    .contains("account=" + (key.keyId() + 10_001) + " key=" + (key.keyId() + 10_001));
         }
     }
 

@@ -132,7 +132,7 @@ class ForeignDiskTest {
         Deployment production = createDeployment("production");
         installRecordedLog("genesis-backup", recorded);
         for (Deployment deployment : List.of(production, recorded)) {
-            new ExchangeHistory(Deployment.FORMAT_VERSION, 7, 7).saveHistory(deployment);
+            new ExchangeHistory(Deployment.FORMAT_VERSION, 7, 7, 0, 0).saveHistory(deployment);
             assertRefused(deployment, "history_id=7");
         }
     }
