@@ -1,7 +1,7 @@
 package com.lucerna.exchange.operator.command;
 
 import com.lucerna.exchange.engine.factory.Engines;
-import com.lucerna.exchange.operator.sequencer.InputWarmUp;
+import com.lucerna.exchange.operator.sequencer.LeaderWarmUp;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -38,7 +38,7 @@ final class WarmUp {
     static void startBackgroundWarmUp() {
         startThread(() -> {
             loadClasses();
-            InputWarmUp.queueSyntheticInputs();
+            LeaderWarmUp.processSyntheticRequests();
             touchHeap();
             ClassArchive.saveIfUnusable();
         });

@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameListener;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
@@ -213,10 +214,8 @@ public final class OrderPort extends FrameListener {
         return shards;
     }
 
-    /** Returns the shard with this id, if it is configured. */
-    @Nullable
-    Shard findShard(int shardId) {
-        return shardId >= 0 && shardId < shardsById.length ? shardsById[shardId] : null;
+    OutputRouter createRouter(Watermark watermark) {
+        return new OutputRouter(shardsById, watermark);
     }
 
     @Override
@@ -256,7 +255,7 @@ public final class OrderPort extends FrameListener {
     }
 
     private Shard getOwnShard(Link link, int shardId) {
-        Shard shard = findShard(shardId);
+        Shard shard = Shard.findShard(shardsById, shardId);
         if (shard == null
                 || shardId / Limits.MAX_SHARDS_PER_GATEWAY != link.getPeer().id()) {
             throw new MalformedFrameException("shardId=" + shardId + " is not configured for this gateway");

@@ -10,8 +10,6 @@ import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.state.LogEntry;
-import com.lucerna.exchange.protocol.OutputRecord;
-import org.agrona.DirectBuffer;
 
 /**
  * The only path by which outputs leave the pipeline: up to the verified index, results and replies go to the gateways
@@ -28,10 +26,9 @@ public final class OutputReleaser {
     private final OrderPort port;
     private final Runnable wakeFeed;
     private final Watermark watermark;
+    private final OutputRouter router;
     private final FrameWriter writer = new FrameWriter();
     private final LogEntry entry = new LogEntry();
-    private long position;
-    private long timeMs;
 
     public OutputReleaser(
             int generation, RaftNode raft, Replica replica, Pipeline pipeline, OrderPort port, Runnable wakeFeed) {
@@ -42,6 +39,7 @@ public final class OutputReleaser {
         this.port = port;
         this.wakeFeed = wakeFeed;
         watermark = new Watermark(generation);
+        router = port.createRouter(watermark);
     }
 
     /** Releases or discards the slots that can leave, and returns their count. */
@@ -62,7 +60,7 @@ public final class OutputReleaser {
         }
         if (slotCount > 0) {
             for (Shard shard : port.getShards()) {
-                sendOutputs(shard);
+                router.sendOutputs(shard);
             }
             if (pipeline.getReleasedCount() - pipeline.getPublishedCount() > FEED_WAKE_BACKLOG) {
                 wakeFeed.run();
@@ -75,7 +73,7 @@ public final class OutputReleaser {
         boolean isOwnTerm = raft.getRole() == RaftRole.LEADER && slot.term == raft.getTerm();
         if (slot.queryLink != null) {
             if (slot.isVerified && isOwnTerm && slot.queryLink.getAttachment() instanceof Shard shard) {
-                sendOutputs(shard);
+                router.sendOutputs(shard);
                 writer.sendReply(
                         slot.queryLink, slot.readId, slot.position, watermark, slot.getInput(), slot.inputLength);
             } else {
@@ -83,7 +81,7 @@ public final class OutputReleaser {
             }
         } else if (isOwnTerm && slot.getOutput().getLength() > 0 && !isImported(slot)) {
             if (slot.isVerified) {
-                routeOutputs(slot);
+                router.routeOutputs(slot.getOutput(), slot.position, slot.timeMs);
             } else {
                 closeShardLinks();
             }
@@ -94,43 +92,10 @@ public final class OutputReleaser {
         return entry.wrap(slot.getInput(), 0, slot.inputLength).getGeneration() != watermark.getGeneration();
     }
 
-    private void routeOutputs(Slot slot) {
-        position = slot.position;
-        timeMs = slot.timeMs;
-        DirectBuffer outputs = slot.getOutput().getBuffer();
-        int endOffset = slot.getOutput().getLength();
-        for (int offset = 0, length; offset < endOffset; offset += length) {
-            length = OutputRecord.getRecordLength(outputs, offset);
-            if (OutputRecord.getRoute(outputs, offset) != OutputRecord.ROUTE_GATEWAY) {
-                continue;
-            }
-            Shard shard = port.findShard(OutputRecord.getKey(outputs, offset));
-            if (shard != null && shard.link != null) {
-                shard.outputs.appendBytes(outputs, offset, length);
-                if (shard.outputs.isFull()) {
-                    sendOutputs(shard);
-                }
-            }
-        }
-    }
-
-    private void sendOutputs(Shard shard) {
-        if (shard.link != null && !shard.outputs.isEmpty()) {
-            shard.outputs
-                    .getEncoder()
-                    .generation(watermark.getGeneration())
-                    .term(watermark.getTerm())
-                    .logIndex(watermark.getIndex())
-                    .position(position)
-                    .timeMs(timeMs);
-            shard.outputs.sendFrame(shard.link);
-        }
-    }
-
     /** Results were discarded. A shard that reconnects resends its requests, and the engine repeats the results. */
     private void closeShardLinks() {
         for (Shard shard : port.getShards()) {
-            sendOutputs(shard);
+            router.sendOutputs(shard);
             shard.closeLink();
         }
     }

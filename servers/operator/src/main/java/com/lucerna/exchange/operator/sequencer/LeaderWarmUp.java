@@ -1,13 +1,16 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Compiles the code that only a leader runs for each input. A new leader would interpret it for its whole backlog. */
-public final class InputWarmUp {
+/** Compiles the code that only a leader runs for each request. A new leader would interpret it for its whole backlog. */
+public final class LeaderWarmUp {
     /** Enough calls for C1, and too few for C2, which must compile from the profile of real inputs. */
     private static final int LIST_COUNT = 500;
 
@@ -16,21 +19,25 @@ public final class InputWarmUp {
     /** The JVM drops a queued compilation if its method is idle for 50 ms, and the queue is long during the start. */
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private InputWarmUp() {}
+    private LeaderWarmUp() {}
 
     /** Blocks for about 10 s. */
-    public static void queueSyntheticInputs() {
+    public static void processSyntheticRequests() {
         var inputs = new MessageListWriter();
         inputs.end(inputs.begin(new SourceInputEncoder()).shardId(0));
+        var outputs = new OutputBuffer(0);
         for (int count = 0; count < REQUESTS_PER_LIST; count++) {
+            outputs.appendRecord(OutputRecord.ROUTE_GATEWAY, /* key= */ 0, /* messageLength= */ 0);
             inputs.end(inputs.begin(new RequestsInputEncoder()).putCommands(new byte[0], 0, 0));
         }
         var validator = new InputValidator();
         var queue = new InputQueue(/* maxBatchBytes= */ Integer.MAX_VALUE);
+        var router = new OutputRouter(new Shard[] {new Shard(0)}, new Watermark(/* generation= */ 0));
         for (int count = 0; count < LIST_COUNT; count++) {
             validator.checkInputs(/* shardId= */ 0, inputs.getBuffer(), 0, inputs.getLength());
             queue.addInputs(inputs.getBuffer(), 0, inputs.getLength());
             queue.clear();
+            router.routeOutputs(outputs, /* entryPosition= */ 0, /* entryTimeMs= */ 0);
             LockSupport.parkNanos(INTERVAL_NS);
         }
     }

@@ -1,0 +1,53 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.operator.link.Watermark;
+import com.lucerna.exchange.protocol.OutputRecord;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects released outputs in one frame for each gateway shard. */
+final class OutputRouter {
+    private final @Nullable Shard[] shardsById;
+    private final Watermark watermark;
+    private long position;
+    private long timeMs;
+
+    OutputRouter(@Nullable Shard[] shardsById, Watermark watermark) {
+        this.shardsById = shardsById;
+        this.watermark = watermark;
+    }
+
+    void routeOutputs(OutputBuffer output, long entryPosition, long entryTimeMs) {
+        position = entryPosition;
+        timeMs = entryTimeMs;
+        DirectBuffer outputs = output.getBuffer();
+        int endOffset = output.getLength();
+        for (int offset = 0, length; offset < endOffset; offset += length) {
+            length = OutputRecord.getRecordLength(outputs, offset);
+            if (OutputRecord.getRoute(outputs, offset) != OutputRecord.ROUTE_GATEWAY) {
+                continue;
+            }
+            Shard shard = Shard.findShard(shardsById, OutputRecord.getKey(outputs, offset));
+            if (shard != null && shard.link != null) {
+                shard.outputs.appendBytes(outputs, offset, length);
+                if (shard.outputs.isFull()) {
+                    sendOutputs(shard);
+                }
+            }
+        }
+    }
+
+    void sendOutputs(Shard shard) {
+        if (shard.link != null && !shard.outputs.isEmpty()) {
+            shard.outputs
+                    .getEncoder()
+                    .generation(watermark.getGeneration())
+                    .term(watermark.getTerm())
+                    .logIndex(watermark.getIndex())
+                    .position(position)
+                    .timeMs(timeMs);
+            shard.outputs.sendFrame(shard.link);
+        }
+    }
+}
