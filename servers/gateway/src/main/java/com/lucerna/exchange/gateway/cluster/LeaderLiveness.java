@@ -1,5 +1,7 @@
 package com.lucerna.exchange.gateway.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -10,25 +12,34 @@ import org.jspecify.annotations.Nullable;
  * so a congested order link does not look like a lost majority.
  */
 final class LeaderLiveness implements OperatorLink.Handler {
+    /** Keeps the TLS handshakes of all shards out of a handoff's gap. */
+    private static final long HANDOFF_DELAY_NS = MILLISECONDS.toNanos(100);
+
     private final NanoClock clock;
     private @Nullable OperatorLink controlLink;
     private long lastContactNs;
+    private long earliestConnectNs;
 
     LeaderLiveness(NanoClock clock) {
         this.clock = clock;
         lastContactNs = clock.nanoTime();
+        earliestConnectNs = lastContactNs;
     }
 
     /** Moves the control link to the operator of {@code orderLink}. */
     void followLeader(OperatorLink orderLink) {
         if (controlLink != null) {
             controlLink.disconnect("a new leader has reported");
+            if (controlLink.getIdentity().generation()
+                    != orderLink.getIdentity().generation()) {
+                earliestConnectNs = clock.nanoTime() + HANDOFF_DELAY_NS;
+            }
         }
         controlLink = orderLink.createControlLink(this);
     }
 
     void pollTimers(long nowNs) {
-        if (controlLink != null) {
+        if (controlLink != null && nowNs - earliestConnectNs >= 0) {
             controlLink.pollTimers(nowNs);
         }
     }
