@@ -145,3 +145,10 @@ It shifted the simulator's random draws, which exposed two tests that depended o
 | --- | --- |
 | `ClockJumpTest` accepts an alarm with `offsetMs=-3600000` | As strict: that is the exact offset, which the prefix `-359` excluded. The number of digits is now checked too |
 | `CatchUpTargetTest` slows the restarted follower's snapshot disk for 5 s | As strict: every assertion is unchanged. Its precondition was a race between the follower's load and the leader's status. It still fails when each save renews the wait |
+
+## A lost batch that executes after its replacement
+
+Seed 210355 (`MIXED_FAULTS`, at 4d871a9) reported two executions of one position. The leader had sent a batch to a paused follower and
+failed before its sync. The follower woke 380 ms later, executed that batch, learned of the new term, and restored its state, as
+[designed](execution-during-sync.md). Nothing was released. `ExecutionHistory` allowed a lost batch only before its replacement, and
+now allows either order. Its check that all operators commit the same entries is unchanged.

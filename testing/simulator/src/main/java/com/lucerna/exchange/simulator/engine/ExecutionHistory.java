@@ -76,9 +76,13 @@ public final class ExecutionHistory {
             return;
         }
         var previousId = new BatchId(position, previous.timeMs(), previous.inputHash());
-        if (!previousId.equals(new BatchId(position, timeMs, inputHash)) && unsyncedBatches.contains(previousId)) {
+        var id = new BatchId(position, timeMs, inputHash);
+        boolean isOtherBatch = !previousId.equals(id);
+        // A paused follower can execute a lost batch after the others have executed its replacement.
+        boolean isLostBatch = isOtherBatch && unsyncedBatches.contains(id);
+        if (isOtherBatch && unsyncedBatches.contains(previousId)) {
             executions.put(position, execution);
-        } else {
+        } else if (!isLostBatch) {
             verdict.report(
                     Promise.P2, "position=" + position + " was executed as " + previous + " and as " + execution);
         }
