@@ -18,18 +18,23 @@ final class WritePacer {
     private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(20);
     private static final int MAX_DELAYED_BYTES = 32 << 10;
 
+    /** Idle intervals allow this many further writes at once, so that a short exchange of messages is not delayed. */
+    private static final int MAX_SAVED_WRITE_COUNT = 3;
+
     private final NanoClock clock;
     private final Supplier<RoundTripTimes> roundTripReader;
     private boolean isEnabled = true;
     private long lastWriteNs;
     private long lastSampleNs;
     private long intervalNs;
+    private long dueNs;
 
     WritePacer(NanoClock clock, Supplier<RoundTripTimes> roundTripReader) {
         this.clock = clock;
         this.roundTripReader = roundTripReader;
         lastSampleNs = clock.nanoTime() - SAMPLE_INTERVAL_NS;
         lastWriteNs = lastSampleNs;
+        dueNs = lastSampleNs;
     }
 
     /** Counts a write of {@code byteCount} and returns true, or returns false if it must wait until {@link #getDueNs}. */
@@ -44,14 +49,15 @@ final class WritePacer {
             isEnabled = roundTrip.minNs() >= MIN_PACED_ROUND_TRIP_NS;
             intervalNs = isEnabled ? Math.min(MAX_INTERVAL_NS, roundTrip.smoothedNs() / 2) : 0;
         }
-        if (nowNs - getDueNs() < 0 && byteCount < MAX_DELAYED_BYTES) {
+        if (nowNs - dueNs < 0 && byteCount < MAX_DELAYED_BYTES) {
             return false;
         }
         lastWriteNs = nowNs;
+        dueNs = nowNs + intervalNs - Math.clamp(nowNs - dueNs, 0, MAX_SAVED_WRITE_COUNT * intervalNs);
         return true;
     }
 
     long getDueNs() {
-        return lastWriteNs + intervalNs;
+        return dueNs;
     }
 }

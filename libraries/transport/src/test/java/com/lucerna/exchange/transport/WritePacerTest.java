@@ -2,6 +2,7 @@ package com.lucerna.exchange.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,12 +17,14 @@ class WritePacerTest {
     @CsvSource({"20, 5000, 100, 10000", "700, 2000, 100, 1000", "700, 900000, 100, 250", "700, 2000, 32768, 10000"})
     void limitsSmallWritesOnSlowPaths(long minUs, long smoothedUs, int byteCount, int expectedCount) {
         roundTrip = new RoundTripTimes(minUs * 1_000, smoothedUs * 1_000);
+        countWritesInOneSecond(100_000, byteCount);
+
         assertThat(countWritesInOneSecond(100_000, byteCount)).isEqualTo(expectedCount);
     }
 
     @Test
     void followsTheRoundTripInBothDirections() {
-        assertThat(countWritesInOneSecond(100_000, 100)).isEqualTo(2_000);
+        assertThat(countWritesInOneSecond(100_000, 100)).isBetween(2_000, 2_003);
         roundTrip = new RoundTripTimes(1_000_000, 4_000_000);
         assertThat(countWritesInOneSecond(100_000, 100)).isBetween(499, 540);
         roundTrip = new RoundTripTimes(1_000_000, 1_000_000);
@@ -29,10 +32,14 @@ class WritePacerTest {
     }
 
     @Test
-    void neverDelaysAWriteAfterAnIdleInterval() {
+    void allowsFourWritesAtOnceAfterAnIdlePeriod() {
         roundTrip = new RoundTripTimes(80_000_000, 80_000_000);
-        assertThat(countWritesInOneSecond(100_000, 100)).isEqualTo(250);
+        countWritesInOneSecond(100_000, 100);
         assertThat(countWritesInOneSecond(5_000_000, 100)).isEqualTo(200);
+
+        clock.advance(1_000_000_000);
+        assertThat(IntStream.range(0, 5).mapToObj(_ -> pacer.tryStartWrite(100)))
+                .containsExactly(true, true, true, true, false);
     }
 
     private int countWritesInOneSecond(long flushIntervalNs, int byteCount) {
