@@ -126,14 +126,13 @@ existed then. Its verdicts are model-labelled. The two repairs are its own, and 
 Both repairs can fail. `CatchUpTargetTest` does when each save renews the wait again, and the commit check reports the
 revoked commits of `RollbackTest` when their exemption is removed.
 
-## Bounds of the true time, funding, the fund's reserve and receipts
+## Bounds of the true time, funding and receipts
 
 | Change | Verdict |
 | --- | --- |
 | `ClockJumpTest.ordersContinueWhileLogTimeFollowsALastingForwardStep` steps by a day in place of an hour | As strict: an hour is now confirmed after 36 s, and a day keeps the jump at 600 s, under load |
 | `LogClockTest`, `StepFilterTest` | Exact values for the changed policy. They also assert the bounds |
 | `LimitsTest` applies five funding rates in place of six | As strict: the sixth did nothing. `FundingLimitTest` requires its refusal |
-| One case each of `SolvencyScenarioTest` and `BoundaryTest` has a fund of 2,000 in place of 500 | The same haircuts: a quarter of the fund pays |
 | The gateway tests' `TestOperator` reports a time that advances | No assertion changed. Its constant time looked like a step |
 | `WithdrawalTest` takes its backup after the operators have stopped | It had restored a backup that lacked checkpoints, and expected service. A further step now requires that such a backup is refused |
 

@@ -64,11 +64,15 @@ more than its equity, somebody pays. So the profit can be bounded but not remove
 | Cover an account up to the fees that it has paid | The exchange loses nothing, but the winners pay nearly every deficit |
 | A budget for each market | Under cross margin a trader chooses the market in which the deficit shows, and so collects up to 256 budgets |
 | A budget for each gain hold | One crash has many holds |
-| A quarter of the fund in a day, and the rest from that move's gains | Chosen. More size then mostly cuts the colluders' own gain, and three quarters remain for the next day |
+| A quarter of the fund in a day, and the rest from that move's gains | Built in 6874b351, and removed again |
+| The fund pays every gap's deficit | Kept. That is its purpose; margin rates, position limits and the open-interest cap bound it |
 
-In `InsuranceReserveTest` a deficit of 40,000 took all 16,000 of the fund, and now takes 4,000. The price is that honest winners are
-cut sooner in a large crash, and still share a colluder's deficit in proportion to their gains. The quarter is a judgment. Days are
-fixed, so two gaps around midnight can take 44%. The reserve still pays when no gain is left, so solvency is unchanged.
+With the daily quarter, a deficit of 40,000 took 4,000 of a fund of 16,000 in place of all of it, when the colluder was the only winner.
+But it did not remove the profit. Wherever there are honest winners, it moved the loss from the fund to them while three quarters of the
+fund were unused, and that is traders taking other traders' money.
+
+`CollusionTest` now opens the largest positions on both sides of gaps. It requires that the colluders gain no more than the fund loses,
+and that the vault covers every claim.
 
 ## Funding without an end
 

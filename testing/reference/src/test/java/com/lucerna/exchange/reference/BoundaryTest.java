@@ -73,13 +73,13 @@ final class BoundaryTest extends ScenarioSupport {
     void fundThatExactlyCoversTheDeficitSparesTheCounterparty() {
         createTrader(A, 1000);
         createAmpleTraders(B);
-        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(2000));
+        driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, convertToCash(500));
         executeTrade(A, B, 100, 100);
         driver.takeOutputs();
         reportPrice(1, 85);
 
         assertThat(takeTrades()).containsExactly("100@85");
-        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isEqualTo(convertToCash(1500));
+        assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isZero();
         assertThat(getCash(B)).isEqualTo(convertToCash(AMPLE_CASH + 1500));
         assertThat(getCash(A)).isZero();
     }

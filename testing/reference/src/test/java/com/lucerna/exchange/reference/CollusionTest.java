@@ -49,23 +49,24 @@ final class CollusionTest {
     }
 
     @Test
-    void gapsOfOneDayGiveColludersAtMostAQuarterOfTheFund() {
-        assertThat(streamSeeds().filter(seed -> takesOverAQuarterOfTheFund(seed, RulesVersion.CURRENT)))
-                .isEmpty();
-        assertThat(streamSeeds()
-                        .filter(seed -> takesOverAQuarterOfTheFund(seed, 2))
-                        .count())
-                .as("seeds that succeed under rules version 2")
+    void colludersOnBothSidesOfGapsReachNoMoneyBeyondTheFund() {
+        assertThat(streamSeeds().filter(CollusionTest::straddleGaps).count())
+                .as("seeds in which the fund pays")
                 .isGreaterThan(SEED_COUNT / 10);
     }
 
-    private static boolean takesOverAQuarterOfTheFund(long seed, int rulesVersion) {
-        try (var collusion = new Collusion(seed, rulesVersion, /* actsDuringGrace= */ false)) {
-            long maxProfit = collusion.getFundCash() / 4;
-            for (int index = 0; index < GAP_COUNT && collusion.computeProfit() <= maxProfit; index++) {
+    /** Returns whether the fund has fallen. */
+    private static boolean straddleGaps(long seed) {
+        try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ false)) {
+            long fundCash = collusion.getFundCash();
+            for (int index = 0; index < GAP_COUNT; index++) {
                 collusion.straddleGap();
+                collusion.checkClaims();
+                assertThat(collusion.computeProfit())
+                        .as("profit of seed=%d", seed)
+                        .isLessThanOrEqualTo(fundCash - collusion.getFundCash());
             }
-            return collusion.computeProfit() > maxProfit;
+            return collusion.getFundCash() < fundCash;
         }
     }
 

@@ -101,7 +101,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         createTrader(B, 600);
         createTrader(C, 9000);
         createTrader(D, 10_000);
-        driver.depositCash(FUND, convertToCash(2000));
+        driver.depositCash(FUND, convertToCash(500));
         executeTrade(B, A, 600, 10);
         executeTrade(C, A, 400, 10);
         executeTrade(C, D, 500, 10);
@@ -115,7 +115,7 @@ final class SolvencyScenarioTest extends ScenarioSupport {
                         convertToCash(600 + 2400 - 1000),
                         convertToCash(9000 + 1600 - 1500),
                         convertToCash(10_000),
-                        convertToCash(1500));
+                        0L);
     }
 
     @Test

@@ -62,12 +62,6 @@ public final class GlobalRecord {
     static final Field.Int64 LATEST_OFFSET_MS = LAYOUT.addInt64("latestOffsetMs");
     static final Field.Int64 STEADY_OFFSET_MS = LAYOUT.addInt64("steadyOffsetMs");
 
-    /** The part of the insurance fund that pays no deficit while gains can be cut. */
-    public static final Field.Int64 FUND_RESERVE = LAYOUT.addInt64("fundReserve");
-
-    /** The day of steady time in which that reserve applies. */
-    public static final Field.Int64 RESERVE_DAY = LAYOUT.addInt64("reserveDay");
-
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
                     RulesVersion.V3,
@@ -82,9 +76,7 @@ public final class GlobalRecord {
                     GRACE_END_TIME_MS,
                     EARLIEST_OFFSET_MS,
                     LATEST_OFFSET_MS,
-                    STEADY_OFFSET_MS,
-                    FUND_RESERVE,
-                    RESERVE_DAY);
+                    STEADY_OFFSET_MS);
 
     private GlobalRecord() {}
 }

@@ -8,7 +8,6 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
-import com.lucerna.exchange.engine.trading.account.InsuranceReserve;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.market.Funding;
@@ -47,7 +46,6 @@ public final class BatchExecutor {
     private final InputBuffer input;
     private final EventWriter events;
     private final StepBudget stepBudget;
-    private final GainHold hold;
     private final Ledger ledger;
     private final OrderRemover remover;
     private final Triggers triggers;
@@ -72,7 +70,7 @@ public final class BatchExecutor {
         events = new EventWriter(state);
         CommandResult result = new CommandResult();
         MarginCalculator margin = new MarginCalculator(state);
-        hold = new GainHold(state);
+        GainHold hold = new GainHold(state);
         stepBudget = new StepBudget(state);
         ledger = new Ledger(state, margin, hold, events);
         remover = new OrderRemover(state, events, result);
@@ -111,9 +109,6 @@ public final class BatchExecutor {
         advanceClocks(timeMs, hasInputs, list + MessageList.LENGTH_BYTES);
         if (state.hasRules(RulesVersion.V3)) {
             state.lastOrderEvents.startTracking();
-            if (!hold.isActive()) {
-                InsuranceReserve.updateReserve(state);
-            }
         }
 
         funding.applyScheduledFunding();

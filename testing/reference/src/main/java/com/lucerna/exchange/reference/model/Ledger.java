@@ -55,9 +55,6 @@ final class Ledger {
                                 state.solvency.computeWithdrawable(account),
                                 state.depositedTotal - state.withdrawnTotal),
                 ResultCode.INSUFFICIENT_FUNDS);
-        if (account.id == state.fund.id) {
-            state.solvency.fundReserve = Math.max(0, state.solvency.fundReserve - amount);
-        }
         state.withdrawnTotal += amount;
         account.withdrawnTotal += amount;
         changeBalance(account, 0, BalanceReason.WITHDRAWAL, -amount);
@@ -96,10 +93,9 @@ final class Ledger {
         events.emitFillEvent(fill, realizedPnl);
     }
 
-    /** Pays as much of {@code maxAmount} as the fund covers and the account's equity is below zero. */
+    /** Pays as much of {@code maxAmount} as the fund holds and the account's equity is below zero. */
     void payInsurance(Account account, int marketId, long maxAmount) {
-        long amount =
-                Math.max(0, Math.min(Math.min(maxAmount, state.solvency.computeCover()), -account.computeEquity()));
+        long amount = Math.max(0, Math.min(Math.min(maxAmount, state.fund.cash), -account.computeEquity()));
         state.fund.addCash(-amount);
         state.solvency.addGain(account, state.solvency.isHolding ? amount : 0);
         changeBalance(account, marketId, BalanceReason.INSURANCE, amount);
@@ -134,7 +130,6 @@ final class Ledger {
         }
         if (surplus.signum() != 0
                 || state.fund.cash < 0
-                || state.solvency.computeCover() < 0
                 || netLots.values().stream().anyMatch(lots -> lots != 0)) {
             throw new IllegalStateException("ledger invariant violated: surplusNanoUnits=" + surplus + " fundCash="
                     + state.fund.cash + " netLotsByMarket=" + netLots);

@@ -85,7 +85,7 @@ final class Liquidation {
             long bankruptcyTicks = market.offsetPrice(market.markTicks, multiply(-sign, share / tickValue));
             return new Prices(bankruptcyTicks, bankruptcyTicks, market.markTicks);
         }
-        long allowance = Math.min(share, Math.max(0, state.solvency.computeCover() + equity));
+        long allowance = Math.min(share, Math.max(0, state.fund.cash + equity));
         return new Prices(
                 market.offsetPrice(market.markTicks, multiply(sign, Math.ceilDiv(share, tickValue))),
                 market.offsetPrice(market.markTicks, multiply(-sign, allowance / tickValue)),

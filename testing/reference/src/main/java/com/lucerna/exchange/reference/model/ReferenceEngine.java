@@ -68,7 +68,6 @@ public final class ReferenceEngine implements BatchExecutor {
         state.position = position;
         List<EncodedMessage> messages = EncodedMessage.splitList(inputs).orElse(List.of());
         clocks.advanceClocks(timeMs, messages);
-        state.solvency.updateFundReserve();
         pricing.applyScheduledFunding();
         timers.fireTimers();
         executeInputs(messages);

@@ -86,8 +86,6 @@ final class RiskScan {
         phase = phase == Phase.MEASURING || phase == Phase.COLLECTING ? Phase.RANKING : phase;
         scanDeficit = 0;
         state.solvency.deficit = 0;
-        state.solvency.fundReserve = 0;
-        state.solvency.reserveDay = 0;
         state.markets.values().forEach(market -> {
             market.unsettledFunding = 0;
             market.scanFunding = 0;
@@ -102,11 +100,9 @@ final class RiskScan {
         if (phase == Phase.SCANNING) {
             endScanning();
         } else if (phase == Phase.MEASURING) {
-            long releasedReserve = gainTotal > 0 ? 0 : Math.min(state.solvency.fundReserve, computeShortfall());
-            state.solvency.fundReserve -= releasedReserve;
             long feePayment = gainTotal > 0 ? 0 : Math.clamp(state.feeAccount.cash, 0, computeShortfall());
             ledger.chargeHaircut(state.feeAccount, feePayment);
-            phase = gainTotal > 0 || releasedReserve > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
+            phase = gainTotal > 0 || feePayment > 0 ? Phase.COLLECTING : Phase.IDLE;
         } else {
             state.markets.values().forEach(market -> market.requestedQueues.clear());
             state.isScanRequested = false;
@@ -146,7 +142,7 @@ final class RiskScan {
     }
 
     private long computeShortfall() {
-        return Math.max(0, state.solvency.deficit - state.solvency.computeCover());
+        return Math.max(0, state.solvency.deficit - state.fund.cash);
     }
 
     private void cutGain(Account account) {

@@ -18,27 +18,8 @@ final class Solvency {
     /** The sum of the negative equities that the last scanning phase found. */
     long deficit;
 
-    long fundReserve;
-    long reserveDay;
-
     Solvency(ExchangeState state) {
         this.state = state;
-    }
-
-    void updateFundReserve() {
-        if (state.hasRules(RulesVersion.V3) && !isHolding) {
-            if (reserveDay != state.steadyMs / 86_400_000) {
-                reserveDay = state.steadyMs / 86_400_000;
-                fundReserve = 0;
-            }
-            fundReserve = Math.max(
-                    fundReserve,
-                    divideCeil(multiply(3, state.fund.cash - deficit), 4).longValueExact());
-        }
-    }
-
-    long computeCover() {
-        return state.fund.cash - fundReserve;
     }
 
     void beginHold(boolean outlastsPresentScan) {

@@ -106,9 +106,9 @@ public final class Ledger {
         return true;
     }
 
-    /** Pays as much of {@code maxAmount} as the fund covers, and returns the payment. */
+    /** Pays as much of {@code maxAmount} as the fund has, and returns the payment. */
     public long payInsurance(long account, int marketId, long maxAmount) {
-        long payment = Math.min(InsuranceReserve.getCover(state), maxAmount);
+        long payment = Math.min(getInsuranceCash(), maxAmount);
         if (payment <= 0) {
             return 0;
         }
@@ -171,9 +171,6 @@ public final class Ledger {
             return ResultCode.INSUFFICIENT_FUNDS;
         }
         accounts.addCash(account, -amount);
-        if (account == insuranceAccount) {
-            InsuranceReserve.releaseReserve(state, amount);
-        }
         result.setValue(AccountRecord.WITHDRAWN_TOTAL.add(account, amount));
         GlobalRecord.WITHDRAWN_TOTAL.add(state.global, amount);
         events.emitBalanceEvent(account, 0, BalanceReason.WITHDRAWAL, -amount);

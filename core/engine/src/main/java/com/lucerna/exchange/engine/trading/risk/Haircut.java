@@ -7,7 +7,6 @@ import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.trading.account.GainHold;
-import com.lucerna.exchange.engine.trading.account.InsuranceReserve;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.protocol.Limits;
@@ -44,9 +43,9 @@ final class Haircut {
         GlobalRecord.GAIN_TOTAL.set(global, 0);
     }
 
-    /** Returns by how much the deficits exceed the insurance fund's cover, or 0. */
+    /** Returns by how much the deficits exceed the insurance fund, or 0. */
     long getShortfall() {
-        return Math.max(0, GlobalRecord.DEFICIT.get(global) - InsuranceReserve.getCover(state));
+        return Math.max(0, GlobalRecord.DEFICIT.get(global) - ledger.getInsuranceCash());
     }
 
     void measureGain(long account) {
@@ -71,14 +70,13 @@ final class Haircut {
         }
     }
 
-    /** Lets the fund's reserve and then the fee account pay when no gain is left, and returns whether either did. */
-    boolean collectFromExchange() {
-        long releasedAmount = InsuranceReserve.releaseReserve(state, getShortfall());
+    /** Lets the fee account pay when no gain is left, and returns whether it paid anything. */
+    boolean collectFromFees() {
         long amount = Math.min(getShortfall(), state.accounts.getCash(Limits.FEE_ACCOUNT_ID));
         if (amount > 0) {
             ledger.chargeHaircut(state.accounts.getAccount(Limits.FEE_ACCOUNT_ID), amount);
         }
-        return releasedAmount > 0 || amount > 0;
+        return amount > 0;
     }
 
     private long computePayableGain(long account) {

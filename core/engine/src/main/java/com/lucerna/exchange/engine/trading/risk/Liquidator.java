@@ -17,7 +17,6 @@ import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.state.Trade;
-import com.lucerna.exchange.engine.trading.account.InsuranceReserve;
 import com.lucerna.exchange.engine.trading.account.Ledger;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.order.MakerPrefetcher;
@@ -112,7 +111,7 @@ public final class Liquidator {
                         Math.abs(equity),
                         market.computeMaintenanceMargin(getPositionLots(), markTicks),
                         maintenanceMargin);
-        long allowance = equity >= 0 ? share : Math.clamp(InsuranceReserve.getCover(state) + equity, 0, share);
+        long allowance = equity >= 0 ? share : Math.clamp(ledger.getInsuranceCash() + equity, 0, share);
         bankruptcyPriceTicks = market.clampPrice(markTicks - sign * Math.floorDiv(Long.signum(equity) * share, size));
         return tradeWithinLimit(market, market.clampPrice(markTicks - sign * (allowance / size)), markTicks);
     }

@@ -113,7 +113,7 @@ public final class RiskScan {
     private void endPhase(int phase) {
         int nextPhase = switch (phase) {
             case SCANNING -> endScanning();
-            case MEASURING -> haircut.hasGains() || haircut.collectFromExchange() ? COLLECTING : IDLE;
+            case MEASURING -> haircut.hasGains() || haircut.collectFromFees() ? COLLECTING : IDLE;
             default -> beginScanning();
         };
         GlobalRecord.SCAN_PHASE.set(global, nextPhase);
