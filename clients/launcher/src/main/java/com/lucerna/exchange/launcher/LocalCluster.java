@@ -94,13 +94,16 @@ public final class LocalCluster implements AutoCloseable {
     public void startNode(Node node) {
         if (findProcess(node).isEmpty()) {
             JavaLauncher build = launchers.getOrDefault(node, JavaLauncher.forThisBuild());
+            Path logFile = deployment.getLogFile(node.getName());
             Process process = new JavaLauncher(
                             build.classPath(),
                             build.mainClass(),
-                            ServerOptions.listOptions(node, build.classPath(), isCpuPlacementEnabled))
+                            ServerOptions.listOptions(node, isCpuPlacementEnabled))
+                    .withOptions(ServerOptions.listClassArchiveOptions(
+                            node, build.classPath(), logFile.resolveSibling(node.getName() + ".classes")))
                     .withOptions(extraOptions.apply(node))
                     .withOptions(build.jvmOptions())
-                    .startProcess(node.listArguments(deployment), deployment.getLogFile(node.getName()), isDetached);
+                    .startProcess(node.listArguments(deployment), logFile, isDetached);
             processes.recordProcess(node, process.toHandle());
         }
     }

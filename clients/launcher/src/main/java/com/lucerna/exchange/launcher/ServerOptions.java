@@ -3,6 +3,7 @@ package com.lucerna.exchange.launcher;
 import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.transport.Processors;
 import java.io.File;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ final class ServerOptions {
 
     private ServerOptions() {}
 
-    static List<String> listOptions(Node node, String classPath, boolean isCpuPlacementEnabled) {
+    static List<String> listOptions(Node node, boolean isCpuPlacementEnabled) {
         List<String> options = new ArrayList<>(
                 List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=16g"));
 
@@ -52,9 +53,7 @@ final class ServerOptions {
         if (node.kind() == Node.Kind.OPERATOR || node.kind() == Node.Kind.GATEWAY) {
             options.addAll(JavaLauncher.COLD_BRANCH_OPTIONS);
         }
-        if (node.kind() == Node.Kind.OPERATOR) {
-            options.addAll(listClassArchiveOptions(classPath));
-        }
+
         String extraOptions =
                 Objects.requireNonNullElse(System.getenv(OPTIONS_VARIABLE), "").strip();
         if (!extraOptions.isEmpty()) {
@@ -64,16 +63,16 @@ final class ServerOptions {
     }
 
     /** An operator writes the archive beside the last jar of its class path, as under {@code bin/lucerna}. */
-    private static List<String> listClassArchiveOptions(String classPath) {
+    static List<String> listClassArchiveOptions(Node node, String classPath, Path classListFile) {
         List<File> jars =
                 Stream.of(classPath.split(File.pathSeparator)).map(File::new).toList();
-        if (!jars.stream().allMatch(File::isFile)) {
+        if (node.kind() != Node.Kind.OPERATOR || !jars.stream().allMatch(File::isFile)) {
             return List.of();
         }
         var archive = new File(jars.getLast() + ".operator.jsa");
-        String pathOption = "-Dlucerna.class.archive=" + archive;
+        // The checksum keeps a damaged archive from being executed.
         return jars.stream().allMatch(jar -> jar.lastModified() < archive.lastModified())
-                ? List.of(pathOption, "-XX:SharedArchiveFile=" + archive)
-                : List.of(pathOption);
+                ? List.of("-XX:SharedArchiveFile=" + archive, "-XX:+VerifySharedSpaces")
+                : List.of("-Dlucerna.class.archive=" + archive, "-XX:DumpLoadedClassList=" + classListFile);
     }
 }

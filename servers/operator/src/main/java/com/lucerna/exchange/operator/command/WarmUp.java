@@ -38,9 +38,9 @@ final class WarmUp {
     static void startBackgroundWarmUp() {
         startThread(() -> {
             loadClasses();
-            LeaderWarmUp.processSyntheticRequests();
             touchHeap();
-            ClassArchive.saveIfUnusable();
+            LeaderWarmUp.processSyntheticRequests();
+            ClassArchive.saveIfRequested();
         });
     }
 
@@ -48,13 +48,16 @@ final class WarmUp {
      * Grows the heap to the MiB that {@code -Dlucerna.heap.touch.mib} gives, so that no allocation on the order path takes a page
      * fault. {@code -XX:+AlwaysPreTouch} would delay the start by a second for each GiB. It needs {@code -XX:-ZUncommit}.
      */
-    @SuppressWarnings("ModifiedButNotUsed") // The list keeps the collector from reusing the blocks.
     private static void touchHeap() {
         Runtime runtime = Runtime.getRuntime();
         long targetBytes = Math.min(Long.getLong("lucerna.heap.touch.mib", 0) << 20, runtime.maxMemory() / 2);
         List<byte[]> blocks = new ArrayList<>();
         while (runtime.totalMemory() < targetBytes) {
             blocks.add(new byte[HEAP_BLOCK_BYTES]);
+        }
+        if (!blocks.isEmpty()) {
+            blocks.clear();
+            System.gc();
         }
     }
 

@@ -102,9 +102,8 @@ public final class Pipeline {
         return peekSlot(executed.getValue() + distance, submitted.getValue());
     }
 
-    /** Fills {@code group} with the next slots to execute, and returns true, if that many are submitted. */
-    boolean tryPeekUnexecuted(Slot[] group) {
-        long first = executed.getValue();
+    /** Fills {@code group} with the slots from sequence number {@code first}, and returns true, if that many are submitted. */
+    boolean tryPeekSubmitted(long first, Slot[] group) {
         if (submitted.getValue() - first < group.length) {
             return false;
         }
@@ -137,8 +136,12 @@ public final class Pipeline {
 
     /** Returns whether so much awaits verification that execution would stop unless the oldest slot is discarded. */
     public boolean isUnreleasedBacklogFull() {
-        return accounting.hashedCount - released.getValue() > slots.length / 4 * 3L
+        return accounting.hashedCount - released.getValue() > getMaxUnreleasedCount()
                 || accounting.unreleasedOutputBytes > MAX_UNRELEASED_OUTPUT_BYTES;
+    }
+
+    public int getMaxUnreleasedCount() {
+        return slots.length / 4 * 3;
     }
 
     public void markReleased(Slot slot) {

@@ -9,6 +9,9 @@ import org.agrona.BitUtil;
 final class SlotPrefetcher {
     private static final int GROUP_SIZE = 16;
 
+    /** The engine reads about this many small entries ahead. */
+    private static final int MIN_DISTANCE = 32;
+
     /** The hardware's prefetcher follows a longer buffer. */
     private static final int MAX_PREFETCHED_BYTES = 2048;
 
@@ -16,7 +19,9 @@ final class SlotPrefetcher {
 
     private final Pipeline pipeline;
     private final Slot[] group = new Slot[GROUP_SIZE];
-    private int coveredCount;
+
+    /** The sequence number of the first slot that is not prefetched. */
+    private long nextSequence;
 
     /** Keeps the JIT compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -28,11 +33,12 @@ final class SlotPrefetcher {
 
     /** Must precede the execution of each slot. */
     void prefetchSlots() {
-        if (coveredCount == 0 && pipeline.tryPeekUnexecuted(group)) {
-            coveredCount = GROUP_SIZE;
+        long executedCount = pipeline.getExecutedCount();
+        nextSequence = Math.max(nextSequence, executedCount);
+        if (nextSequence - executedCount <= MIN_DISTANCE && pipeline.tryPeekSubmitted(nextSequence, group)) {
+            nextSequence += GROUP_SIZE;
             prefetchGroup();
         }
-        coveredCount = Math.max(0, coveredCount - 1);
     }
 
     private void prefetchGroup() {

@@ -49,8 +49,7 @@ public final class OutputReleaser {
         for (Slot slot; (slot = pipeline.peekUnreleased()) != null; slotCount++) {
             boolean isReleasable = hasher.isCurrentSlot(pipeline.getReleasedCount()) && slot.kind != Slot.Kind.LOAD;
             slot.isVerified = isReleasable && slot.index <= watermark.getIndex();
-            // A replay cannot be verified before its end, so its oldest outputs must make room.
-            if (isReleasable && !slot.isVerified && !pipeline.isUnreleasedBacklogFull()) {
+            if (isReleasable && !slot.isVerified && canAwaitVerification(slot)) {
                 break;
             }
             slot.verifiedTerm = watermark.getTerm();
@@ -67,6 +66,16 @@ public final class OutputReleaser {
             }
         }
         return slotCount;
+    }
+
+    /**
+     * A replay cannot be verified before its end, so its oldest outputs must make room. Discarding them at once keeps few
+     * buffers in use, and so the pool keeps the large ones.
+     */
+    private boolean canAwaitVerification(Slot slot) {
+        return !pipeline.isUnreleasedBacklogFull()
+                && (progress.hasVerifiedSinceLoad()
+                        || raft.getCommitIndex() - slot.index <= pipeline.getMaxUnreleasedCount());
     }
 
     private void answerGateways(Slot slot) {

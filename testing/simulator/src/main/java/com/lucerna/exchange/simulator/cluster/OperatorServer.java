@@ -271,16 +271,20 @@ public final class OperatorServer extends Server {
     }
 
     public Runnable flipLogBit() {
-        return flipBit(disks.getFirst());
+        return flipLogBit("");
+    }
+
+    public Runnable flipLogBit(String fileNamePrefix) {
+        return flipBit(disks.getFirst(), fileNamePrefix);
     }
 
     public Runnable flipSnapshotBit() {
-        return flipBit(disks.getLast());
+        return flipBit(disks.getLast(), "");
     }
 
-    private Runnable flipBit(SimulatedDisk disk) {
+    private Runnable flipBit(SimulatedDisk disk, String fileNamePrefix) {
         Runnable restart = cutPower();
-        scheduler.writeTrace(host + " has a flipped bit in " + disk.flipRandomBit());
+        scheduler.writeTrace(host + " has a flipped bit in " + disk.flipRandomBit(fileNamePrefix));
         return restart;
     }
 

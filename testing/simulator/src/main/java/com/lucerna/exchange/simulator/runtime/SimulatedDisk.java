@@ -78,14 +78,15 @@ public final class SimulatedDisk implements Volume {
     }
 
     /** Flips one bit of a random sector that is not blank. Returns its location, or "" on a blank disk. */
-    public String flipRandomBit() {
+    public String flipRandomBit(String namePrefix) {
         record Location(String name, int offset) {}
         ByteBuffer blankSector = ByteBuffer.allocate(SECTOR_BYTES);
         List<Location> locations = new ArrayList<>();
         for (String name : content.listNames()) {
             ByteBuffer bytes = readFile(name);
             for (int offset = 0; offset < bytes.capacity(); offset += SECTOR_BYTES) {
-                if (!bytes.slice(offset, SECTOR_BYTES).equals(blankSector)) {
+                if (name.startsWith(namePrefix)
+                        && !bytes.slice(offset, SECTOR_BYTES).equals(blankSector)) {
                     locations.add(new Location(name, offset));
                 }
             }

@@ -1,0 +1,77 @@
+package com.lucerna.exchange.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
+import com.lucerna.exchange.protocol.sbe.HelloEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The sessions of one thread are logged in at gateway "a", which then reaches no leader. */
+final class GatewaySearchTest {
+    private static final int SESSION_COUNT = 200;
+
+    private final ScriptedNetwork network = new ScriptedNetwork();
+    private long nowMs = 1_000_000;
+    private int servedLinkCount;
+    private final SessionGroup group =
+            new SessionGroup(network, () -> TimeUnit.MILLISECONDS.toNanos(nowMs), () -> nowMs, new SplittableRandom(1));
+
+    @BeforeEach
+    void connectSessions() {
+        List<InetSocketAddress> gateways = Stream.of("a", "b")
+                .map(host -> InetSocketAddress.createUnresolved(host, 1))
+                .toList();
+        for (int keyId = 1; keyId <= SESSION_COUNT; keyId++) {
+            group.createSession(
+                            SessionOptions.createDefault(gateways, new ApiKey(keyId, "secret")),
+                            new SessionListener() {})
+                    .connect();
+        }
+        answerLogins(LoginStatus.ACCEPTED);
+        assertThat(network.links).hasSize(SESSION_COUNT);
+    }
+
+    @Test
+    void oneSessionIn100MsProbesAnUnavailableGatewayAndAllMoveOnceItServes() {
+        cutOffSessions(0, 150, LoginStatus.UNAVAILABLE);
+        assertThat(network.links).hasSize(SESSION_COUNT + 2);
+
+        nowMs += 100;
+        cutOffSessions(150, SESSION_COUNT, LoginStatus.ACCEPTED);
+        assertThat(network.links)
+                .filteredOn(
+                        link -> link.isOpen() && link.address.getHostString().equals("b"))
+                .hasSize(SESSION_COUNT - 150);
+    }
+
+    /** Notifies one session in each millisecond. */
+    private void cutOffSessions(int firstIndex, int endIndex, LoginStatus otherGatewayStatus) {
+        for (int index = firstIndex; index < endIndex; index++) {
+            nowMs++;
+            group.doWork();
+            network.links.get(index).deliver(new CutOffEncoder(), _ -> {});
+            answerLogins(otherGatewayStatus);
+        }
+    }
+
+    private void answerLogins(LoginStatus status) {
+        group.doWork();
+        while (servedLinkCount < network.links.size()) {
+            ScriptedLink link = network.links.get(servedLinkCount++);
+            link.deliver(new HelloEncoder(), _ -> {});
+            link.deliver(
+                    new LoginReplyEncoder(),
+                    reply -> reply.status(status).windowSize(1_000).timeMs(nowMs));
+        }
+    }
+}
