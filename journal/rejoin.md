@@ -77,3 +77,32 @@ it, and a duty cycle now counts for at most 1 s of the timeout.
 A model's review found that every save of the leader renewed the wait for the certificate. With short epochs, and a
 certificate that needed the waiting operator itself, it never loaded a state. Only the awaited save renews the wait now,
 it has an absolute bound, and it never resumes. `CatchUpTargetTest` has the case.
+
+## A new cluster beside the old one
+
+Three runs on an idle 32-core machine, with a phase of 34 s that the catch-up nearly fills. The first was profiled and had steal.
+
+| New cluster | Old cluster's p99 before, during | Catch-up | Rate |
+| --- | --- | --- | --- |
+| Unchanged | 2.4, 13 ms | 22 s | 959,000/s |
+| In scheduler groups of nice 19 | 0.9, 7.4 ms | 30 s | 646,000/s |
+| Confined to 12 CPUs | 1.05, 8.0 ms | 20 s | 904,000/s |
+
+**Wrong guess:** the disk. The old cluster's mean sync rose only from 0.2-0.3 ms to 0.3-0.5 ms. Its p99 was 6 to 10 ms in nearly
+every second without polling, even with 7 idle CPUs and the new cluster at the lowest priority. It polls on 24 CPUs, its other threads
+need 3, and the catch-up needs 6 to 8, so one such machine cannot give both. What remains is to shorten that time. The
+[faster start](restarts.md#second-round-an-idle-machine) does so.
+
+The engine threads ran 80% of the time in the replay, and waited for a CPU in half of the rest.
+
+## Catch-up across a network
+
+One TCP connection between two machines carried 27 to 59 MB/s, which is 0.65 to 1.4 million messages a second.
+
+| Option | Verdict |
+| --- | --- |
+| Compress the entries | Rejected: a released cluster could not send them |
+| Ranges of 2 MiB over four connections to each follower | Chosen. It needs no new message: a range is a stream whose byte limit is its estimated size |
+| Count only bytes, and not entries, in the importing leader's window | Chosen. 4,096 entries of 8 messages in a commit time of 30 ms were 1.1 million/s |
+
+The new leader still sends to each of its followers over one connection. Both changes were checked in the simulator.

@@ -54,3 +54,40 @@ A follower waited 10 s for an early checkpoint that a stalled peer never signed.
 gives up 1.5 s after the last sign of a save, or 4 s if only signatures are missing. My first try used 1.5 s for both, and
 `CatchUpTargetTest` showed that a disk stall of 3 s then costs a whole replay. With epochs of 2 s the leader's saves
 renew that wait, which then still lasts 10 s. This was checked in the simulator only.
+
+## Second round: an idle machine
+
+On an idle 32-core machine, `storm.toml` still resumed after 17.6 s. I sampled every thread's run and wait time, and the
+operators' logs and status. That run already had the parallel load below, and took 17.8 s, so the load was never the limit.
+
+| Step | Roofline | Measured | Cause |
+| --- | --- | --- | --- |
+| The JVM starts | 0.1 s | 1.0 s alone | ZGC commits and touches `-Xms1g` before `main` |
+| Until the ports open | 0.5 s | At 6.4 to 7.4 s | The main thread parses classes, while the compilers wait for a CPU longer than they run |
+| Reading | 0.7 s: three snapshots and 30 s of three logs at the measured 3.2 GB/s | Not separated; three whole logs are 6 GB | Every start read the previous epoch too |
+| Loading 16 million orders | 0.5 s: 6 s of CPU on 12 threads | Hidden behind the main thread | |
+| Election | 0.1 s | Under 0.1 s | |
+| Replaying 6.2 million messages | 4.1 s at the engine's 1.5 million/s | 8.5 s | Entries of 9 messages, and a saturated machine |
+| Until clients are served in time | 0.1 s | 2 s | Cold code, and more handshakes |
+
+**The surprise** was on the clients' side. TLS handshakes took 4 to 13 CPUs throughout the outage, because each of 40,000
+refused sessions kept trying another gateway.
+
+| Change | Gain by itself |
+| --- | --- |
+| Partition the orders by account and by book while decoding, then link and queue each partition without a shared lock | 1.5 s in a cold JVM and 0.87 s in a warm one on the idle machine. The earlier 3.7 s are from a loaded one |
+| Validate segments on four threads, and those before the checkpoint later | About 0.4 of 2 GB are read. Not timed alone |
+| A class archive | The main thread's user time fell from 1.05-1.12 s to 0.53-0.63 s, on a loaded machine |
+| Touch the heap after the start | 0.98 s against 0.10 s for an empty program |
+| The sessions of one thread share a failed search | 2 handshakes for 150 sessions in `GatewaySearchTest`. It helps the load generator and brokers; 40,000 separate clients would still each search |
+| The engine thread prefetches waiting slots, and wakes nobody while 512 wait | The profile had 7% in reading slots, 7% in writing outputs and 4% in wake-ups. Not timed alone |
+| A replay discards at once the outputs that it can never verify | Regrowing the buffers that the pool had dropped took 13% of the engine thread in a replay with large entries. Not timed alone |
+
+| Rejected | Reason |
+| --- | --- |
+| The JDK's AOT cache | 1.16 s of the main thread against 0.88 with a class archive and 1.58 with neither. It also needs an orderly exit |
+| `VM.cds static_dump` in the running operator (commit `d79db1b3`) | 1.26 and 1.42 s against 1.02 and 1.35 with a class list, and it leaves files in the working directory |
+| Pruning the log before the checkpoint at the start | An archive or a new cluster may still need it |
+| Stopping the operator at damage that is found late | Without a supervisor it would stay down, for entries that its snapshot covers |
+| Replaying without outputs, from a stored hash | Not built: about a tenth of the engine thread by the profile, and the replay would go unchecked |
+| Incremental snapshots | Not built. They are the only way to the target of 3 s, since 30 s of log take the engine 4 s. A full save lasts 17 s at the rate that spares the log's syncs |
