@@ -33,8 +33,13 @@ public final class IndexStore implements AutoCloseable {
     private static final long CACHE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int BACKGROUND_JOB_COUNT = 8;
-    private static final int MEMTABLE_COUNT = 4;
-    private static final long MEMTABLE_BYTES = 256 << 20;
+    private static final int MEMTABLE_COUNT = 32;
+
+    /** About one full batch, so that its sorted rows are appended without a search. */
+    private static final long MEMTABLE_BYTES = 24 << 20;
+
+    /** Fewer and larger flushed files need fewer compactions. */
+    private static final int MEMTABLES_PER_FLUSH = 8;
 
     /** Spreads the writeback of new files, which would otherwise delay other users of the disk. */
     private static final int BYTES_PER_SYNC = 64 << 10;
@@ -77,6 +82,7 @@ public final class IndexStore implements AutoCloseable {
                         .setBlockSize(BLOCK_BYTES)
                         .setCacheIndexAndFilterBlocks(true))
                 .setMaxOpenFiles(4096)
+                .setMinWriteBufferNumberToMerge(MEMTABLES_PER_FLUSH)
                 .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 .setWriteBufferSize(MEMTABLE_BYTES)

@@ -22,6 +22,13 @@ public final class IndexView implements AutoCloseable {
     private final org.rocksdb.Snapshot snapshot;
     private final Lock heldLock;
 
+    /** The last cursor of {@link #findNearestRow}. A page of orders seeks once for each row, in one partition. */
+    private @Nullable Cursor seekCursor;
+
+    private @Nullable SeekKey seekKey;
+
+    private record SeekKey(RowKey partitionStart, boolean isDescending) {}
+
     /** {@link #close} releases {@code heldLock}. */
     IndexView(RocksDB database, Lock heldLock) {
         this.heldLock = heldLock;
@@ -39,9 +46,15 @@ public final class IndexView implements AutoCloseable {
 
     /** Returns the first row of {@code start}'s partition at or after it, or at or before it if {@code isDescending}. */
     public Optional<Row> findNearestRow(RowKey start, boolean isDescending) {
-        try (var cursor = new Cursor(start, start.partition(), isDescending)) {
-            return Optional.ofNullable(cursor.readNextRow());
+        var key = new SeekKey(start.withOrder(0, 0), isDescending);
+        if (seekCursor != null && key.equals(seekKey)) {
+            seekCursor.seekRow(start);
+        } else {
+            CloseHelper.close(seekCursor);
+            seekCursor = new Cursor(start, start.partition(), isDescending);
+            seekKey = key;
         }
+        return Optional.ofNullable(seekCursor.readNextRow());
     }
 
     /** Returns the partitions in which {@code owner} has rows. */
@@ -79,6 +92,7 @@ public final class IndexView implements AutoCloseable {
 
     @Override
     public void close() {
+        CloseHelper.close(seekCursor);
         database.releaseSnapshot(snapshot);
         heldLock.unlock();
     }
