@@ -58,3 +58,86 @@ variant had once reached 2.7 alone, so the machine's load moves these figures mo
 
 An ascending ledger page that ended between a fill's profit and its fee lost the fee, because the cursor pointed past
 the stored row. Reading every random history in pages of three, in both directions, showed it at once.
+
+## A second review
+
+A model that had not written the module read it for wrong answers. Each row has a test.
+
+| Fault | Fix |
+| --- | --- |
+| After a gap, any order id above the last indexed one counted as new. A cancel of an old order then gave a range of ids a false creation time, which also hid the gap from a query by id. It failed on 12 seeds of 12 | The writer takes the last order id from the engine at the gap's end |
+| A mass cancel is acknowledged before the engine emits its orders' events, so the history showed them as open (P4) | A read of that account's orders waits while it has voided orders |
+| An indexer that read during a truncation of the log took the missing entries for a hole, and waited for the next snapshot | The truncation holds the log's lock, and clears the indexer's known holes |
+| Retention used the archive's wall clock, and kept its maximum. A short forward step would have expired everything | It uses the earlier of that clock and the log time |
+| Imported fills filled only the first gap, came from one file, and were stored 1 ms early in the gap's last millisecond | Every file is imported into every gap, at the fills' own times |
+| `cluster down` killed gateways of 0.1.0, which save their fills only on SIGTERM | It drains the gateways first |
+| An operator without `archive-N.toml` forgot the archive at a restart | It keeps a marker file from the archive's first report on |
+
+### The upgrade from 0.1.0
+
+The old gateways' fills must reach the position at which the archive's history begins.
+
+| Option | Verdict |
+| --- | --- |
+| Wait up to 30 s before restarting the gateways | The first form. A snapshot of 2 GB takes 85 s to download, and separate hosts had no wait |
+| Operators keep their first snapshot for the archive | It holds only while the log's budget lasts |
+| The new cluster is not ready until an archive indexes | Chosen. Both procedures announce through that one check, and gateways restart only after the handoff |
+
+`ReleaseUpgradeTest` then passed 7 runs of 7, each alone, at load averages of 27 to 93.
+
+### Rebuilds after two changes of the rules
+
+| Option | Verdict |
+| --- | --- |
+| Keep every rules version in the engine | It ends the rule that a release deletes old code |
+| Archive the outputs too | A second copy of the history, written all the time for a rare need |
+| Run an old release to rebuild its part | The administrator must keep every release, and each must write the newest index format |
+| A RocksDB checkpoint of the index after the first snapshot under each rules version | Chosen. It is hard links at first. A later index format must migrate it |
+
+On processes, an exchange went from 0.1.0 (rules 2) through rules 3 to a build that runs only rules 3 and 4. With `index/`
+deleted, the fills, orders and statement were unchanged. With the checkpoints deleted too, the part under rules 2 was a gap.
+
+### An absent client, and a restore
+
+A client submitted 200 orders and halted without reading a result. The exchange traded 70 orders a second and was upgraded.
+After 613 s the client found 57 filled, 103 open, 20 cancelled and 20 never accepted. Its resumed stream equalled the 360
+events that a second session had recorded live, and its ledger equalled its change of cash.
+
+Then all operators and gateways were killed under that load, and the operators' disks deleted. The last registered
+checkpoint was at position 48,543, and an operator had verified 48,705 just before. `restore archive-0` reached 48,707.
+
+### CPU time
+
+A rebuild over 60 s of the reference load with 16 million orders, at a load average of 60 to 74, one run each. CPU is in
+seconds for a second of the log.
+
+| Memtables | Times the live rate | CPU | Of it, the writer's thread |
+| --- | --- | --- | --- |
+| 256 MiB | 3.3 | 1.19 | 0.29 |
+| 24 MiB, flushed eight at a time | 4.2 | 1.00 | 0.16 |
+
+Almost half of the writer's time was the search in the skip list. In a memtable of one batch, sorted rows are appended.
+
+Before that, two runs over a slightly different range compared collectors. With ZGC the collector took 38% of the CPU time.
+The serial collector, with a young generation of 1 GiB, compact headers and huge pages, took 1%, and the total fell by 45%.
+The four options were not timed apart, and the run with ZGC also recorded a profile.
+
+### The effect on acknowledgments
+
+Runs on the idle machine differ by more than 5%, so three runs of 150 s instead paused the archive for 9 s in every 25. The
+figures are medians of the p99 of each second, in ms. These runs had 256 MiB memtables and a rate limiter. In the last two
+the archive ran under `SCHED_IDLE`, and the CPU placement counted its time as idle. Neither is in the product.
+
+| Archive's files | Steal | Paused | Current | Catching up | Worst second |
+| --- | --- | --- | --- | --- | --- |
+| On the logs' disk | 96 s | 3.8 | 8.1 | 4.7 | 32 |
+| On the logs' disk | 1 s | 1.06 | 1.30 | 1.21 | 31 |
+| In memory, in place of a disk of its own | 1 s | 1.01 | 1.04 | 1.10 | 2.0 |
+
+So the export from a follower costs at most 3%, and the shared disk the rest.
+
+- RocksDB's auto-tuned rate limiter, with a period of 3 ms, was meant to spread the writes. On the disk the index then fell
+  27 and 82 s behind. It wrote about 20 MB/s, the limiter's floor, probably because a writer that waits for the disk never
+  drains enough periods to raise the rate. Removed.
+- The file system discards deleted files, which took the disk 33 ms for 256 MB. That probably makes the worst seconds.
+  Paced deletion was not built: on a disk of its own it would only waste space.

@@ -141,7 +141,10 @@ public final class ClusterCommand implements Subcommand {
 
         @Override
         public void run() {
-            new LocalCluster(deploymentOption.loadDeployment(), true).close();
+            try (var cluster = new LocalCluster(deploymentOption.loadDeployment(), true)) {
+                // A gateway of release 0.1.0 saves its fills only on SIGTERM.
+                cluster.stopNodes(Node.listGateways(cluster.getDeployment()));
+            }
             System.out.println("Stopped.");
         }
     }

@@ -145,6 +145,13 @@ final class ReleaseUpgradeTest {
     }
 
     @Test
+    void letsReleasedGatewaysSaveTheirFillsWhenItStopsTheCluster() {
+        release.runCommand(directory, "cluster up");
+        CURRENT.runCommand(directory, "cluster down");
+        assertThat(directory.resolve("data/gateway-0/fill-history")).isNotEmptyFile();
+    }
+
+    @Test
     void opensReleasedDataByColdStart() {
         CURRENT.runCommand(directory, "cluster up");
         assertThat(readRulesVersion()).isEqualTo(RulesVersion.PREVIOUS);
