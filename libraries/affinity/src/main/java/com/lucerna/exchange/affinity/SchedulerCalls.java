@@ -25,6 +25,16 @@ final class SchedulerCalls {
     private static final MethodHandle GET_AFFINITY = linkFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
 
+    // glibc has sched_setattr only from version 2.41. The numbers are those of x86-64.
+    private static final long SCHED_SETATTR_NUMBER = 314;
+    private static final long SCHED_GETATTR_NUMBER = 315;
+    private static final MethodHandle SYSTEM_CALL =
+            linkFunction("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
+
+    // The layout of the first version of struct sched_attr.
+    private static final int ATTRIBUTES_BYTES = 48;
+    private static final int RUNTIME_OFFSET = 24;
+
     private SchedulerCalls() {}
 
     /** Reads the id from {@code /proc}, because glibc has {@code gettid} only from version 2.30. */
@@ -52,6 +62,21 @@ final class SchedulerCalls {
         try (var arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_WORD_COUNT));
             return invokeFunction(SET_AFFINITY, threadId, mask.byteSize(), mask) == 0;
+        }
+    }
+
+    /**
+     * Sets the calling thread's time slice. Linux ignores the slice before version
+     * 6.12. Returns false if the call is not permitted.
+     */
+    static boolean setTimeSlice(long sliceNs) {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            if (invokeFunction(SYSTEM_CALL, SCHED_GETATTR_NUMBER, 0L, attributes, attributes.byteSize(), 0L) != 0) {
+                return false;
+            }
+            attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNs);
+            return invokeFunction(SYSTEM_CALL, SCHED_SETATTR_NUMBER, 0L, attributes, 0L, 0L) == 0;
         }
     }
 

@@ -20,7 +20,7 @@ final class ShardFeeds {
      * Bounds the writes to one subscriber. An operator sends about once a millisecond, so its events normally pass each
      * gateway without waiting (journal/market-data-tier.md).
      */
-    private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(500);
+    private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(800);
 
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.gateway.command;
 
 import com.lucerna.exchange.affinity.CpuRequest;
+import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -148,7 +149,7 @@ final class GatewayServer implements AutoCloseable {
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             boolean isFeedShard = gateway.getRoles().isFeedShard(shardIndex);
             AgentLoop loop = isFeedShard
-                    ? new AgentLoop("gateway-feed-" + shardIndex)
+                    ? new AgentLoop("gateway-feed-" + shardIndex).setPollingPolicy(new ShortTimeSlice())
                     : new AgentLoop("gateway-shard-" + shardIndex).setPollingPolicy(CpuRequest.forServer());
             resources.push(loop);
             shardNetworks.add(new InProcessNetwork(loop.createNetwork(credentials), loop::wake));

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.command;
 
 import com.lucerna.exchange.affinity.CpuPlacement;
 import com.lucerna.exchange.affinity.CpuRequest;
+import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
@@ -102,6 +103,7 @@ final class OperatorServer {
         getLoop(AgentRole.ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.SECOND_ORDER_PORT).setPollingPolicy(CpuRequest.forServer());
         getLoop(AgentRole.ENGINE).setPollingPolicy(CpuRequest.forServer());
+        getLoop(AgentRole.FEED).setPollingPolicy(new ShortTimeSlice());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
         HttpRegistry registry = HttpRegistry.createClient(deployment, name);
         node = new OperatorNode(
