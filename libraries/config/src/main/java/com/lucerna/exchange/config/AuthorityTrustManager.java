@@ -18,6 +18,7 @@ import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -33,6 +34,11 @@ public final class AuthorityTrustManager implements X509TrustManager {
     private final X509TrustManager chainValidator;
     private final Set<BigInteger> revokedSerialNumbers;
     private final @Nullable PinnedKeys pinnedKeys;
+
+    /** The server certificates that the authority was found to have issued. Only their expiry can change that verdict. */
+    private final Set<ServerCertificate> validatedServers = ConcurrentHashMap.newKeySet();
+
+    private record ServerCertificate(X509Certificate certificate, String authType) {}
 
     private AuthorityTrustManager(
             X509TrustManager chainValidator, Set<BigInteger> revokedSerialNumbers, @Nullable PinnedKeys pinnedKeys) {
@@ -90,7 +96,14 @@ public final class AuthorityTrustManager implements X509TrustManager {
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        chainValidator.checkServerTrusted(chain, authType);
+        if (chain.length == 1 && validatedServers.contains(new ServerCertificate(chain[0], authType))) {
+            chain[0].checkValidity();
+        } else {
+            chainValidator.checkServerTrusted(chain, authType);
+            if (chain.length == 1) {
+                validatedServers.add(new ServerCertificate(chain[0], authType));
+            }
+        }
         checkRevocationAndPin(chain[0]);
     }
 

@@ -48,12 +48,14 @@ public final class EpollNetwork implements Network {
     private static final PortMapper PORT_MAPPER = PortMapper.loadProvider();
     private static final HostResolver RESOLVER = new HostResolver(InetAddress::getByName);
     private static final int TASKS_PER_POLL = 16;
+    private static final int CONNECT_WINDOW_SIZE = 64;
 
     private record Timer(long deadlineNs, Runnable action) {}
 
     private record DeferredFlush(long dueNs, TlsLink link) {}
 
     final SourceQuota<TlsLink> anonymousLinks;
+    final ConnectWindow<TlsLink> connectWindow = new ConnectWindow<>(CONNECT_WINDOW_SIZE);
     /**
      * A link ends before it has sent this much, and its owner reconnects. RFC 8446 §5.5 allows an AES-GCM key 362 GiB, and
      * the binding of BoringSSL cannot start a key update.
@@ -202,6 +204,10 @@ public final class EpollNetwork implements Network {
 
     static boolean hasSpareDescriptors() {
         return SOCKET_COUNT.get() < MAX_SOCKET_COUNT;
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     TlsCredentials getCredentials() {

@@ -42,6 +42,7 @@ final class TlsHandshake {
     private byte[] unreadCiphertext = new byte[0];
     private @Nullable PeerIdentity peer;
     private @Nullable String failure;
+    private boolean hasSentMessage;
     private volatile boolean isCancelled;
 
     /** The steps of handshakes with different values of {@code source} take turns. */
@@ -65,12 +66,12 @@ final class TlsHandshake {
     void startStep(Runnable onComplete) {
         RoundRobinExecutor executor = ConnectionThreads.getExecutor(kind);
         Runnable task = () -> runStep(this::advance, "TLS handshake failed", onComplete);
-        if (isServer) {
-            executor.submitTask(source, task);
-        } else {
-            // Finishing comes before further connects, which would only fill the server's quota of anonymous
-            // connections.
+        if (hasSentMessage) {
+            // The peer's answer completes the handshake, whose work a timeout behind new handshakes would waste.
+            hasSentMessage = false;
             executor.submitFirstTask(source, task);
+        } else {
+            executor.submitTask(source, task);
         }
     }
 
@@ -189,6 +190,7 @@ final class TlsHandshake {
     private SSLEngineResult wrapAndSend(SSLEngine activeEngine, ByteBuffer output) throws IOException {
         SSLEngineResult result = activeEngine.wrap(ByteBuffer.allocate(0), output.clear());
         int length = output.position();
+        hasSentMessage |= length > 0;
         // A handshake is a few kilobytes, which the empty buffer of a new socket always accepts.
         if (length > 0 && socket.send(output, 0, length) != length) {
             throw new IOException("the socket did not accept a handshake message: length=" + length);

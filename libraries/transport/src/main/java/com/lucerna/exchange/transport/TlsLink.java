@@ -69,6 +69,8 @@ final class TlsLink extends Selectable implements Link {
     private boolean isSocketFull;
     private boolean isFlushDeferred;
     private boolean hasWriteFailed;
+    private boolean isAnonymous;
+    private boolean isReset;
 
     TlsLink(EpollNetwork network, LinkKind kind, LinkListener listener, boolean isServer) {
         super(network);
@@ -81,6 +83,7 @@ final class TlsLink extends Selectable implements Link {
     }
 
     void accept(Socket socket, Object source) {
+        isAnonymous = true;
         try {
             initializeSocket(socket, source);
             state = State.HANDSHAKING;
@@ -101,11 +104,15 @@ final class TlsLink extends Selectable implements Link {
             beginClose(
                     "cannot resolve the host name: " + resolution.exceptionNow().getMessage());
         } else {
-            connectSocket(resolution.resultNow());
+            InetSocketAddress address = resolution.resultNow();
+            network.connectWindow.addLink(this, address, () -> connectSocket(address));
         }
     }
 
     private void connectSocket(InetSocketAddress address) {
+        if (state != State.CONNECTING || network.isClosed()) {
+            return;
+        }
         try {
             initializeSocket(SocketOptions.createSocket(), address);
             startHandshakeStep((step, onComplete) -> step.startConnecting(address, onComplete));
@@ -238,7 +245,15 @@ final class TlsLink extends Selectable implements Link {
 
     @Override
     public void markAuthenticated() {
-        network.anonymousLinks.removeItem(this);
+        leaveAnonymousQuota();
+    }
+
+    /** The quota has a lock, which the thread of an authenticated link never needs to take. */
+    private void leaveAnonymousQuota() {
+        if (isAnonymous) {
+            isAnonymous = false;
+            network.anonymousLinks.removeItem(this);
+        }
     }
 
     void evict() {
@@ -266,6 +281,7 @@ final class TlsLink extends Selectable implements Link {
         if (state == State.OPEN) {
             try {
                 getSocket().setSoLinger(0);
+                isReset = true;
             } catch (IOException e) {
                 LOGGER.debug("cannot set SO_LINGER", e);
             }
@@ -295,7 +311,7 @@ final class TlsLink extends Selectable implements Link {
         if (runningStep == null || runningStep.getAndSet(true)) {
             releaseResources();
         } else {
-            network.anonymousLinks.removeItem(this);
+            leaveAnonymousQuota();
             detachSocket();
         }
     }
@@ -354,6 +370,7 @@ final class TlsLink extends Selectable implements Link {
                     getSocket(), step.getEngine(), buffers, step.getUnreadCiphertext(), network.maxKeyBytes);
             undeliveredInput = buffers.saveBytes(step.getEarlyPlaintext());
             handshake = null;
+            network.connectWindow.removeLink(this);
             peer = authenticatedPeer;
             if (kind == LinkKind.INTERNAL) {
                 markAuthenticated();
@@ -465,7 +482,7 @@ final class TlsLink extends Selectable implements Link {
 
     private void finishClose() {
         state = State.CLOSED;
-        if (kind == LinkKind.CLIENT && records != null) {
+        if (kind == LinkKind.CLIENT && records != null && !isReset) {
             closeInBackground(records);
         }
         releaseResources();
@@ -486,8 +503,9 @@ final class TlsLink extends Selectable implements Link {
     }
 
     private void releaseResources() {
-        network.anonymousLinks.removeItem(this);
-        if (records != null && !hasWriteFailed) {
+        network.connectWindow.removeLink(this);
+        leaveAnonymousQuota();
+        if (records != null && !hasWriteFailed && !isReset) {
             records.sendClosingAlert();
         }
         closeSocket();

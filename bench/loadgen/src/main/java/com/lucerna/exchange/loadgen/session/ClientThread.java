@@ -1,6 +1,7 @@
 package com.lucerna.exchange.loadgen.session;
 
 import com.lucerna.exchange.affinity.CpuRequest;
+import com.lucerna.exchange.affinity.ShortTimeSlice;
 import com.lucerna.exchange.checker.HistoryChecker;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.SessionGroup;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientThread implements AutoCloseable {
     private static final int MAX_QUEUED_TASK_COUNT = 1_024;
-    private static final long TIMER_BUDGET_NS = 50_000;
+    private static final long MIN_TIMER_BUDGET_NS = 50_000;
+    private static final int TIMER_SHARE_DENOMINATOR = 16;
 
     private final RunContext context;
     private final AgentLoop loop;
@@ -70,9 +72,7 @@ public final class ClientThread implements AutoCloseable {
         this.context = context;
         Deployment deployment = context.deployment();
         loop = new AgentLoop(name, failure::completeExceptionally);
-        if (isCpuPlacementEnabled) {
-            loop.setPollingPolicy(CpuRequest.forLoad());
-        }
+        loop.setPollingPolicy(isCpuPlacementEnabled ? CpuRequest.forLoad() : new ShortTimeSlice());
         group = new SessionGroup(
                 loop.createNetwork(TlsCredentials.loadAuthority(deployment.getAuthorityCertificateFile())),
                 SystemNanoClock.INSTANCE,
@@ -200,6 +200,8 @@ public final class ClientThread implements AutoCloseable {
     }
 
     private final class DutyCycle implements TimedAgent {
+        private long lastTimerPollNs = System.nanoTime();
+
         @Override
         public int doWork() {
             int workCount = sender == null ? 0 : sender.sendDueMessages();
@@ -208,14 +210,7 @@ public final class ClientThread implements AutoCloseable {
                 task.run();
                 workCount++;
             }
-            // Many simultaneous timers must not hold back the scheduled messages, nor a long cycle the timers.
-            if (getDelayToTimerNs() <= 0) {
-                long endNs = System.nanoTime() + TIMER_BUDGET_NS;
-                do {
-                    timers.remove().action.run();
-                    workCount++;
-                } while (getDelayToTimerNs() <= 0 && System.nanoTime() - endNs < 0);
-            }
+            workCount += runTimers();
             workCount += group.doWork();
             return workCount == 0 && sender != null ? sender.drawAhead() : workCount;
         }
@@ -227,6 +222,18 @@ public final class ClientThread implements AutoCloseable {
                     ? Long.MAX_VALUE
                     : arrivalNs - context.clock().getRunNs();
             return Math.max(0, Math.min(arrivalDelayNs, getDelayToTimerNs()));
+        }
+
+        /** Many simultaneous timers must not hold back the scheduled messages, nor a long duty cycle the timers. */
+        private int runTimers() {
+            long nowNs = System.nanoTime();
+            long endNs = nowNs + Math.max(MIN_TIMER_BUDGET_NS, (nowNs - lastTimerPollNs) / TIMER_SHARE_DENOMINATOR);
+            lastTimerPollNs = nowNs;
+            int timerCount = 0;
+            for (; getDelayToTimerNs() <= 0 && System.nanoTime() - endNs < 0; timerCount++) {
+                timers.remove().action.run();
+            }
+            return timerCount;
         }
 
         private long getDelayToTimerNs() {
