@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -222,6 +223,23 @@ class EpollNetworkTest {
     }
 
     @Test
+    void opensAndClosesMoreClientLinksThanTheConnectWindowHolds() {
+        listen(GATEWAY, LinkKind.CLIENT);
+        Network network = createNetwork(AUTHORITY.createClientCredentials());
+        List<Link> links = Stream.generate(() -> network.connect(address, LinkKind.CLIENT, client))
+                .limit(200)
+                .toList();
+        links.subList(50, 100).forEach(Link::close);
+        pollUntil(() -> server.links.size() == 150 && client.links.size() == 150);
+        server.links.forEach(Link::close);
+        pollUntil(() -> client.closeReasons.size() == 200);
+
+        assertThat(client.closeReasons)
+                .filteredOn("the peer closed the connection"::equals)
+                .hasSize(150);
+    }
+
+    @Test
     void deliversTheLastFrameBeforeTheClose() {
         Link link = openInternalLink();
         send(link, new byte[] {42});
@@ -320,6 +338,12 @@ class EpollNetworkTest {
         TlsCredentials credentials =
                 AUTHORITY.revokeCertificate(leaked.certificate()).createClientCredentials();
         assertThat(connectUntilClosed(credentials, LinkKind.CLIENT)).contains("TLS handshake failed");
+        assertThat(client.links).isEmpty();
+
+        // The trust manager has now cached the validation of that certificate's chain.
+        networks.getLast().connect(address, LinkKind.CLIENT, client);
+        pollUntil(() -> client.closeReasons.size() == 2);
+        assertThat(client.closeReasons).allMatch(reason -> reason.contains("TLS handshake failed"));
         assertThat(client.links).isEmpty();
     }
 
