@@ -36,3 +36,22 @@ such a page could precede an acknowledgment (P4).
 
 40,300 sessions were reset and reconnected within 1 ms of each other, from one address, at 4 gateways, beside 20,000
 messages a second. The p99 from reconnecting to having read the account was 4.0 s, in one run with no violation.
+
+## Orders, and a second attempt at the start of a command
+
+An order took 1.6 ms through the SDK, 5.7 ms over REST and 0.7 to 0.8 s through the command line. REST's excess is cold code: on a
+loaded machine, the medians of a Python client's first five groups of 200 orders were 6.1, 4.4, 3.3, 2.8 and 2.2 ms, where the SDK took 2.4.
+
+A command loads 4,800 classes. Its time goes to picocli (a quarter), the native TLS libraries, the TOML reader and one ECDSA check
+in cold code. These are changes of the medians of 7 to 21 alternated runs of `lucerna account`, on a loaded machine:
+
+| Change | Elapsed | CPU | Verdict |
+| --- | --- | --- | --- |
+| Compile thresholds times 5 | -9%, -13%, -16% | -22 to -28% | Chosen. Times 3 and 10 gained less |
+| Native libraries load on a second thread while the configuration is read | -3 to -14% | The same | Not taken, see below |
+| The JDK's AOT cache in place of the class archive | -2 to -8% | The same or more | Its first run takes 7 s |
+| No CPU placement; no bytecode verification | Within 3% | Within 6% | |
+
+One run on an idle machine with much steal, not alternated, compared the first two changes together with neither. The registry's
+commands, which had only the first, took 0.92 s against 1.04. The gateway's commands, which had both, took 0.77 s against 0.68. So
+no clean measurement supports the second. A much faster command needs a resident process or a native image; neither was built.

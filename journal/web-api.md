@@ -177,3 +177,31 @@ method had over 2.1%.
 
 The one removable part was the account feed of keys without a user data stream. Side by side, two windows of 10 s took 0.74 and 0.68 CPUs
 with it and 0.68 and 0.66 without. That 3 to 8% was not taken: the feed also describes a cancelled order that has no client order id.
+
+## A CPU for each web thread
+
+A third profile, of 14,000 samples at 157 µs a call, was as flat as the others. In a repeat of it, the kernel took 27%, Netty 22%, TLS 6%, Jackson 5% and
+futures 4%, and under 1% ran in first-tier code. Three guesses were wrong:
+
+- A cancel's read precedes it on the link, so it might have overtaken it and been repeated. A gateway counted 12,717 reads for about
+  12,500 cancels: both join one batch.
+- A build without the two task hops of a reply, the HTTP handlers of an upgraded connection, the second signed text of a WebSocket
+  call and the fill events that nobody takes ran beside the unchanged one. A call took 166, 167 and 169 µs against 171, 174 and 173.
+  Some of that work is needed, so the 3% is an upper bound, and it was not taken.
+- A scheduler slice of 100 µs for the web threads, switched on late in the first run below, raised the REST p99 from 1 s to 2 to 5 s.
+
+What decides the tail is whether the threads have CPUs. On an idle machine with 32, in ms:
+
+| Gateways; load threads | Web threads with a CPU, in gateways and generator | Binary p99 without / with | REST p50 / p99 | Web send lag, p99 | Steal (s) |
+| --- | --- | --- | --- | --- | --- |
+| 4; 8, the former default | 0 of 4, 1 of 2 | 2.38 / 2.62 | 7.5 / 983 | 946 | 2.2 |
+| 3; 6 | All | 2.80 / 2.69 | 0.81 / 3.04 | 0.79 | 2.5 |
+| 3; 4 | All | 2.70 / 2.99, with a send lag of 1.3 | 0.82 / 2.06 | 0.66 | 1.5 |
+| 3; 6 | All | 1.24 / 1.42 | 0.75 / 1.85 | 0.83 | 0.2 |
+| 3; 6 | All | 1.27 / 1.34 | 0.74 / 1.77 | 0.72 | 0.2 |
+
+In the first row 25 CPUs belong to the order path and its load, and the threads on the six shared CPUs waited longer than they ran.
+It is far worse than 0.1.0's 5.4 ms, but mostly measures the generator; the gateways' own share was not separated. The bench now
+gives up one shard and one load thread for each sender of web calls, as it does for a further operator. So the whole gain comes from the sizing of the run, and
+none from the servers. It has a price: the binary p99 without web load was 1.24 to 1.27 ms in quiet runs, where other quiet runs with
+eight shards had about 1.0.

@@ -28,8 +28,10 @@ public record Topology(
         boolean isCpuPlacementEnabled =
                 coreCount >= MIN_PLACEMENT_CORE_COUNT && workload.getPeakRate() >= MIN_PLACEMENT_RATE;
         // A further operator polls on two CPUs, which are those of one load thread and one shard.
-        int displacedCount =
-                isCpuPlacementEnabled ? Math.max(0, workload.cluster().operatorCount() - MIN_OPERATOR_COUNT) : 0;
+        // So does a sender of web calls, together with a gateway's web thread.
+        int displacedCount = isCpuPlacementEnabled
+                ? Math.max(0, workload.cluster().operatorCount() - MIN_OPERATOR_COUNT) + workload.getWebSenderCount()
+                : 0;
         int maxThreadCount = Math.max(1, coreCount / CORES_PER_LOAD_THREAD - displacedCount);
         int threadCount = Math.clamp((long) Math.ceil(workload.getPeakRate() / MESSAGES_PER_THREAD), 1, maxThreadCount);
         int processCount = Math.ceilDiv(sessionCount, MAX_SESSIONS_PER_PROCESS);

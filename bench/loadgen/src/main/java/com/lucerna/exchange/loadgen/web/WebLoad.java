@@ -42,9 +42,6 @@ public final class WebLoad implements AutoCloseable {
     private static final double MAX_SEND_LAG_SECONDS = 30;
     private static final int MAX_CALLS_PER_TASK = 256;
 
-    /** A thread saturates at about twice this. Fewer threads need fewer CPUs and less compilation. */
-    private static final double CALLS_PER_THREAD_SECOND = 5_000;
-
     private final RunContext context;
     private final EventLoopGroup eventLoop;
     private final List<WebTrader> traders = new ArrayList<>();
@@ -65,8 +62,7 @@ public final class WebLoad implements AutoCloseable {
         random = plan.getStreams().createStream(Purpose.WEB, workerIndex);
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Roles roles = plan.getRoles();
-        int senderCount = Math.min(plan.getWorkerCount(), (int)
-                Math.ceil(context.getWorkload().getPeakWebRate() / CALLS_PER_THREAD_SECOND));
+        int senderCount = Math.min(plan.getWorkerCount(), context.getWorkload().getWebSenderCount());
         if (workerIndex < senderCount) {
             var transport = new WebConnection.Transport(
                     new Bootstrap().group(eventLoop).channel(EpollSocketChannel.class),

@@ -39,6 +39,13 @@ public record Workload(
         return phases.getLast().getEndSeconds();
     }
 
+    /** Returns the number of threads that the web load needs. */
+    public int getWebSenderCount() {
+        // A thread saturates at about twice this. Fewer threads need fewer CPUs and less compilation.
+        double callsPerThreadSecond = 5_000;
+        return (int) Math.ceil(getPeakWebRate() / callsPerThreadSecond);
+    }
+
     public double getPeakWebRate() {
         return phases.stream()
                 .mapToDouble(phase -> phase.flow().webOrdersPerSecond())

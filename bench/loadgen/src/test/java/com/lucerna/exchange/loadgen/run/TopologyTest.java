@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.loadgen.Workloads;
 import com.lucerna.exchange.loadgen.workload.Workload;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,5 +34,16 @@ final class TopologyTest {
 
         assertThat(Topology.chooseFor(workload, coreCount))
                 .isEqualTo(new Topology(gatewayCount, shardCount, workerCount, threadCount, isCpuPlacementEnabled));
+    }
+
+    @Test
+    void leavesCoresForTheWebThreads() {
+        Workload workload = Workloads.planSmoke(
+                        1,
+                        "population.traders=40000",
+                        "phase.calm.rate=[200_000, 200_000]",
+                        "phase.calm.web_orders_per_s=10000")
+                .getWorkload();
+        assertThat(Topology.chooseFor(workload, 32)).isEqualTo(new Topology(3, 3, 3, 2, true));
     }
 }
