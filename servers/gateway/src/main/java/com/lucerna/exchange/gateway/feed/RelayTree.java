@@ -10,7 +10,7 @@ import java.util.List;
  */
 public final class RelayTree {
     private static final int ROOT_COUNT = 2;
-    /** A level costs a millisecond, and a child a whole feed of its parent's bandwidth. */
+    /** A level costs a hop, and a child a whole feed of its parent's bandwidth. */
     private static final int CHILD_COUNT = 2;
 
     private RelayTree() {}
