@@ -9,6 +9,8 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
@@ -79,6 +81,10 @@ public final class TlsCredentials {
             return createBuilder(usage)
                     .sslProvider(SslProvider.OPENSSL)
                     .protocols(SslProtocols.TLS_v1_3)
+                    // By default a server deflates its certificate in each handshake, for a tenth of its time.
+                    .option(
+                            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                            OpenSslCertificateCompressionConfig.newBuilder().build())
                     .trustManager(trustManager)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
