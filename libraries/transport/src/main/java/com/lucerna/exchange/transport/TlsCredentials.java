@@ -97,7 +97,8 @@ public final class TlsCredentials {
         // A peer is identified by the role in its certificate, not by a host name.
         SslContextBuilder clientBuilder = SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);
         if (!usage.isServer() && !isMutual) {
-            return clientBuilder;
+            // The default, a hybrid with ML-KEM, costs each handshake 60% more CPU time (journal/overload.md).
+            return clientBuilder.option(OpenSslContextOption.GROUPS, new String[] {"x25519"});
         }
         if (identity == null) {
             throw new IllegalStateException("a certificate is required for " + usage);
