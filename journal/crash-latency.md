@@ -57,3 +57,16 @@ probably missed events; that was not traced.
 Their second had a p99 of 36 ms and a gap of 20 ms. The load threads forgot a million orders in the callbacks of 40 results.
 They now detach the lists at once, and record the closures one list in a duty cycle. That second then had 11.6 ms in a
 run with 0.6 CPU of steal, and 9.2 ms in one without; the gap was 6 ms in both.
+
+## Five operators, and claims after a checkpoint
+
+One run each on an otherwise idle machine with a noisy host.
+
+| Run | Steal | Result |
+| --- | --- | --- |
+| The crash at 600,000/s, with five operators, 40,000 depth subscribers and 4 million orders, then down to 100,000/s | 10 s | No election, refusal or disconnect. p99 27 ms, feed p99 532 ms, `liquidation_s` 1.46 |
+| A checkpoint at 200,000/s on three operators, in a run that paid 4,654 withdrawals | 59 s | One-second p99 of 3.3 to 10.2 ms in the five seconds from its registration to the run's end, against 3.5 to 12.8 ms in the eight before |
+| The crash at 200,000/s with 16 million orders | 11 s | p99 of 24 ms in the crash's second and 1.5 to 9.1 ms in the others. The longest gap was 18 ms |
+
+That gap was not traced. On a loaded machine, a build that logged the CPU time of long duty cycles found slices of 0.4 to
+0.8 ms on average, and no long duty cycle of a consensus thread or a shard.

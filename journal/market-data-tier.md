@@ -55,6 +55,18 @@ A late subscriber read the deep queue's book in 3.0 s. On a noisy host the first
 **Cost.** The feed's p99 is 5.3 ms at 200,000/s, over its bound of 5 ms. Feed shards block instead of polling, blocks wait
 up to 1 ms, and half of the gateways are behind a relay. At 2,000,000/s the feed lags by 0.7 to 1.1 s and has marked gaps.
 
+## The feed's tail
+An operator's feed thread already sends once a millisecond, and each gateway on the way waited for its own 1 ms tick. A
+gateway now publishes what arrives at once, unless it has published within 0.8 ms. This was not timed by itself.
+
+The tail comes from scheduling. An event passes three or four blocking threads on the seven unclaimed CPUs. With those 60%
+busy, each thread waited 1.2 to 2 times as long as it ran, as if every CPU had its own queue. Two explanations fit, and
+neither was verified: the kernel stops searching for an idle CPU on a machine that polling keeps nearly full; and a
+process's polling threads dilute the weight of its others.
+
+A time slice of 100 µs lets a feed thread preempt when it wakes. It was switched on in every second phase of 4 s, in one run
+at 200,000/s with 59 s of steal. The feed's p99 was 15.6 and 15.9 ms with it, against 21.9 and 18.9 ms.
+
 ## Relays
 Gateways 0 and 1 take the public feeds from the operators, and each pair serves four more gateways through its client
 port. An earlier run had one relay sending 82 MB/s with a feed p99 of 173 ms, so the tree is narrow and deep. A relay used
