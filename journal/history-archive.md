@@ -68,7 +68,7 @@ A model that had not written the module read it for wrong answers. Each row has 
 | After a gap, any order id above the last indexed one counted as new. A cancel of an old order then gave a range of ids a false creation time, which also hid the gap from a query by id. It failed on 12 seeds of 12 | The writer takes the last order id from the engine at the gap's end |
 | A mass cancel is acknowledged before the engine emits its orders' events, so the history showed them as open (P4) | A read of that account's orders waits while it has voided orders |
 | An indexer that read during a truncation of the log took the missing entries for a hole, and waited for the next snapshot | The truncation holds the log's lock, and clears the indexer's known holes |
-| Retention used the archive's wall clock, and kept its maximum. A short forward step would have expired everything | It uses the earlier of that clock and the log time |
+| Retention used the archive's wall clock, and kept its maximum. A short forward step would have expired everything | Files expire by the earlier of that clock and the log time. The reported gap did too at first, but RocksDB deletes rows by the wall clock, so reads would have omitted them silently. The gap follows the wall clock again, and a rebuild removes it |
 | Imported fills filled only the first gap, came from one file, and were stored 1 ms early in the gap's last millisecond | Every file is imported into every gap, at the fills' own times |
 | `cluster down` killed gateways of 0.1.0, which save their fills only on SIGTERM | It drains the gateways first |
 | An operator without `archive-N.toml` forgot the archive at a restart | It keeps a marker file from the archive's first report on |

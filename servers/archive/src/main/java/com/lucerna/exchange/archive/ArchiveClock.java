@@ -23,9 +23,17 @@ public final class ArchiveClock {
         lastChangeNs = nanoClock.nanoTime();
     }
 
-    /** Returns the time before which data has expired by both clocks. */
+    /** Returns the time before which files may be deleted, because they have expired by both clocks. */
     public long getExpiryTimeMs() {
-        long nowMs = Math.min(wallClock.time(), logTimeSupplier.getAsLong());
+        return subtractRetention(Math.min(wallClock.time(), logTimeSupplier.getAsLong()));
+    }
+
+    /** Returns the time before which the index may lack rows. RocksDB deletes them by the wall clock alone. */
+    public long getRowExpiryTimeMs() {
+        return subtractRetention(wallClock.time());
+    }
+
+    private long subtractRetention(long nowMs) {
         return retentionDays == 0 ? 0 : Math.max(0, nowMs - TimeUnit.DAYS.toMillis(retentionDays));
     }
 

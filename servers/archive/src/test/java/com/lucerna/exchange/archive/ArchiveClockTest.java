@@ -22,6 +22,12 @@ class ArchiveClockTest {
     }
 
     @Test
+    void reportsRowsAsExpiredByTheClockThatDeletesThem() {
+        wallTimeMs = 110 * DAY_MS;
+        assertThat(clock.getRowExpiryTimeMs()).isEqualTo(80 * DAY_MS);
+    }
+
+    @Test
     void reportsAStallWhileTheLogTimeIsAhead() {
         logTimeMs += DAY_MS;
         assertThat(clock.measureLagMs()).isZero();

@@ -100,14 +100,14 @@ final class ArchiveServer {
                 log,
                 () -> StartState.listStates(deployment, log, catalog),
                 store,
-                expiryTimeSupplier,
+                archiveClock::getRowExpiryTimeMs,
                 createExecutor("history-rows", 1),
                 createExecutor("history-writer", 1),
                 clock);
         historyServer = new HistoryServer(
                 store,
                 indexer,
-                expiryTimeSupplier,
+                archiveClock::getRowExpiryTimeMs,
                 serverLoop.createNetwork(credentials),
                 createExecutor("history-reader", READER_THREAD_COUNT),
                 clock,
