@@ -4,8 +4,10 @@ import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.simulator.check.Verdict;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,7 +16,11 @@ import java.util.Set;
  * a batch that a crash removed from a log before its sync may be replaced by another, and never a committed one.
  */
 public final class ExecutionHistory {
-    private record Execution(long timeMs, int rulesVersion, int inputHash, int outputHash) {}
+    private record Execution(long timeMs, int rulesVersion, int inputHash, int outputHash) {
+        BatchId toBatchId(long position) {
+            return new BatchId(position, timeMs, inputHash);
+        }
+    }
 
     private record BatchId(long position, long timeMs, int inputHash) {}
 
@@ -22,7 +28,7 @@ public final class ExecutionHistory {
 
     private final Verdict verdict;
     private final Map<EntryAddress, Long> committedTerms = new HashMap<>();
-    private final Map<Long, Execution> executions = new HashMap<>();
+    private final Map<Long, List<Execution>> executions = new HashMap<>();
     private final Set<BatchId> unsyncedBatches = new HashSet<>();
     private boolean canRevokeCommits;
     private boolean isDivergenceExpected;
@@ -71,21 +77,22 @@ public final class ExecutionHistory {
 
     void addExecution(long position, long timeMs, int rulesVersion, int inputHash, int outputHash) {
         var execution = new Execution(timeMs, rulesVersion, inputHash, outputHash);
-        Execution previous = executions.putIfAbsent(position, execution);
-        if (previous == null || previous.equals(execution) || canRevokeCommits) {
+        List<Execution> earlierExecutions = executions.computeIfAbsent(position, _ -> new ArrayList<>(1));
+        if (earlierExecutions.contains(execution) || canRevokeCommits) {
             return;
         }
-        var previousId = new BatchId(position, previous.timeMs(), previous.inputHash());
-        var id = new BatchId(position, timeMs, inputHash);
-        boolean isOtherBatch = !previousId.equals(id);
-        // A paused follower can execute a lost batch after the others have executed its replacement.
-        boolean isLostBatch = isOtherBatch && unsyncedBatches.contains(id);
-        if (isOtherBatch && unsyncedBatches.contains(previousId)) {
-            executions.put(position, execution);
-        } else if (!isLostBatch) {
-            verdict.report(
-                    Promise.P2, "position=" + position + " was executed as " + previous + " and as " + execution);
+        for (Execution earlier : earlierExecutions) {
+            if (!isReplacement(earlier.toBatchId(position), execution.toBatchId(position))) {
+                verdict.report(
+                        Promise.P2, "position=" + position + " was executed as " + earlier + " and as " + execution);
+            }
         }
+        earlierExecutions.add(execution);
+    }
+
+    /** Either may be the lost one, because a paused follower can execute it after the others have replaced it. */
+    private boolean isReplacement(BatchId first, BatchId second) {
+        return !first.equals(second) && (unsyncedBatches.contains(first) || unsyncedBatches.contains(second));
     }
 
     void reportTwinMismatch(long position) {
