@@ -65,6 +65,12 @@ final class KeyCustodyUpgradeTest {
             hosts.getCluster("registry").setLauncher(Node.REGISTRY, JavaLauncher.forThisBuild());
             hosts.startServers("registry", "registry-mirror");
             hosts.startSecondGeneration();
+            hosts.waitForStage(UpgradeStatus.Stage.AWAITING_ARCHIVE);
+            assertThat(hosts.runCommand(ADMINISTRATOR_NAME, 1, "upgrade announce"))
+                    .contains("not ready");
+            hosts.runCommand(
+                    ADMINISTRATOR_NAME, 0, "cluster add-archive --host 127.0.0.4" + hosts.generateKeys("archive-0"));
+            hosts.installAndStart("archive-0");
             hosts.waitForStage(UpgradeStatus.Stage.READY);
             hosts.completeUpgrade();
 
