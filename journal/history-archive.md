@@ -141,3 +141,9 @@ So the export from a follower costs at most 3%, and the shared disk the rest.
   drains enough periods to raise the rate. Removed.
 - The file system discards deleted files, which took the disk 33 ms for 256 MB. That probably makes the worst seconds.
   Paced deletion was not built: on a disk of its own it would only waste space.
+
+### Pages of orders
+
+Each order of a page cost a seek for its creation time, through every memtable and level. The row now holds the age of a
+recent order. Through the SDK at 40,000 messages a second, in two simultaneous runs on an overloaded machine, a page over
+all markets took 12.8 ms instead of 17.0 at the median, and 28 ms instead of 39 at p99.

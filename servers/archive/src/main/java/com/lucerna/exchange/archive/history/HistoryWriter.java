@@ -41,6 +41,7 @@ final class HistoryWriter {
     private final LongSupplier expiryTimeSupplier;
     private final List<Row> rows = new ArrayList<>();
     private final EventRuns eventRuns = new EventRuns(rows);
+    private final OrderTimes orderTimes = new OrderTimes();
     private final Map<RowKey, Candle> minuteCandles = new LinkedHashMap<>();
     private final Map<Integer, Long> lastTradeTimesMs = new HashMap<>();
     private final OrderEventDecoder order = new OrderEventDecoder();
@@ -168,7 +169,7 @@ final class HistoryWriter {
 
     private void addOrderRows(int accountId, DirectBuffer message) {
         long orderId = Messages.wrapDecoder(order, message, 0).orderId();
-        rows.add(new Row(new RowKey(Table.ORDERS, accountId, order.marketId(), orderId, 0), timeMs, message));
+
         // An order that was placed during a gap has no row yet, so its later events write one too.
         if (order.clientOrderIdLength() > 0 && (orderId > lastOrderId || orderId < firstContinuousOrderId)) {
             int hash = RowMessages.hashClientOrderId(
@@ -179,11 +180,16 @@ final class HistoryWriter {
             if (timeMs != lastOrderTimeMs) {
                 rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, orderId, 0), timeMs));
                 rows.add(new Row(new RowKey(Table.FIRST_ORDER_IDS, RowKey.PUBLIC, 0, timeMs, 0), orderId));
+                orderTimes.addPlacement(orderId, timeMs);
             }
             firstContinuousOrderId = Math.min(firstContinuousOrderId, orderId);
             lastOrderId = orderId;
             lastOrderTimeMs = timeMs;
         }
+        rows.add(new Row(
+                new RowKey(Table.ORDERS, accountId, order.marketId(), orderId, 0),
+                orderTimes.packTimes(orderId, timeMs),
+                message));
     }
 
     private void addFillRows(int accountId, DirectBuffer message) {

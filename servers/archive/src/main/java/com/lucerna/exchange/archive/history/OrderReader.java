@@ -94,8 +94,9 @@ final class OrderReader {
 
     private void addOrder(Row row) {
         OrderEventDecoder event = decodeEvent(row);
-        long createTimeMs = view.findNearestRow(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, event.orderId(), 0), true)
-                .map(Row::number)
+        long createTimeMs = OrderTimes.findCreateTimeMs(row.number())
+                .or(() -> view.findNearestRow(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, event.orderId(), 0), true)
+                        .map(Row::number))
                 .filter(timeMs -> timeMs >= expiryTimeMs)
                 .orElse(0L);
         page.addMessage(row.key(), RowMessages.encodeMessage(new OrdersReplyEncoder(), reply -> {
@@ -121,7 +122,9 @@ final class OrderReader {
                     .triggerKind(event.triggerKind())
                     .hasTriggered(event.hasTriggered())
                     .expireTimeMs(event.expireTimeMs());
-            order.createTimeMs(createTimeMs).updateTimeMs(row.number()).selfTrade(SelfTradeMode.NULL_VAL);
+            order.createTimeMs(createTimeMs)
+                    .updateTimeMs(OrderTimes.getUpdateTimeMs(row.number()))
+                    .selfTrade(SelfTradeMode.NULL_VAL);
             boolean isClosed = event.status() == OrderStatus.FILLED || event.status() == OrderStatus.CANCELLED;
             order.reason(isClosed ? event.reason() : OrderReason.PLACED).clientOrderId(event.clientOrderId());
             reply.putCursor(new byte[0], 0, 0);

@@ -11,7 +11,7 @@ public enum Table {
     GAPS,
     /** Account, 0, last sequence number, 0: a message list of consecutive account events. */
     EVENTS,
-    /** Account, market, order id, 0: the log time and the order's last {@code OrderEvent}. */
+    /** Account, market, order id, 0: the {@code OrderTimes} and the order's last {@code OrderEvent}. */
     ORDERS,
     /** Account, hash of the client order id, order id, 0: the market. */
     CLIENT_ORDER_IDS,
