@@ -71,3 +71,8 @@ since two cannot certify one. Resetting the log to empty was rejected on paper: 
 
 The earlier faults appeared in about one seed of 6,000, so these sweeps alone do not show that they are gone. The scripts
 for them in `RollbackTest`, `KnownFailuresTest` and `RecoveryTest` fail on the code before the fixes.
+
+## The rules version of a run
+
+Every run started with the previous rules, so the half of the seeds without an upgrade never met the rules that a new exchange
+uses, among them the bounds of the true time. Those scenarios now start with the current rules.

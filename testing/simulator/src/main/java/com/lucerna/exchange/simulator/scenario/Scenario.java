@@ -1,5 +1,7 @@
 package com.lucerna.exchange.simulator.scenario;
 
+import com.lucerna.exchange.engine.RulesVersion;
+
 /** What happens between the set-up of a run and its final checks. */
 public enum Scenario {
     /** One fault at a time, with a limit on the acknowledgment gap. */
@@ -21,6 +23,14 @@ public enum Scenario {
     /** Returns the scenario of a seed when none is chosen. */
     public static Scenario forSeed(long seed) {
         return values()[Math.floorMod(seed, values().length)];
+    }
+
+    /** An upgrade starts from the last release's rules, and any other run with those of a new exchange. */
+    int getFirstRulesVersion() {
+        return switch (this) {
+            case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK -> RulesVersion.CURRENT;
+            case UPGRADE, UPGRADE_WITH_MIXED_FAULTS, UPGRADE_WITH_LOST_DISK -> RulesVersion.PREVIOUS;
+        };
     }
 
     void runOn(Simulation simulation) {

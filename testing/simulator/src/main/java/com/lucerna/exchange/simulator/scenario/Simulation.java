@@ -51,7 +51,7 @@ public final class Simulation {
     private int committedUpgradeCount;
     private int abortedUpgradeCount;
 
-    private Simulation(long seed, Shape shape, PlantedBug plantedBug, @Nullable PrintWriter trace) {
+    private Simulation(long seed, Shape shape, int rulesVersion, PlantedBug plantedBug, @Nullable PrintWriter trace) {
         scheduler = new Scheduler(seed, trace);
         scheduler.writeTrace(shape.toString());
         var fabric = new NetworkFabric(scheduler);
@@ -59,7 +59,7 @@ public final class Simulation {
         var checks = new Checks(scheduler);
         verdict = checks.verdict;
         var identity = new ExchangeIdentity(shape.epochLengthMs(), shape.shardCounts());
-        ClusterConfig config = identity.createClusterConfig(1, 0, RulesVersion.PREVIOUS, shape.operatorCount());
+        ClusterConfig config = identity.createClusterConfig(1, 0, rulesVersion, shape.operatorCount());
         var registry = new SimulatedRegistry(
                 identity, config, verdict, scheduler.getRandom().split());
         environment = new Environment(
@@ -75,16 +75,22 @@ public final class Simulation {
     /** Runs one seed. With {@code trace}, it prints each fault, start and login. */
     public static RunResult runScenario(
             long seed, Scenario scenario, PlantedBug plantedBug, @Nullable PrintWriter trace) {
-        return runScript(seed, Shape.drawShape(seed), plantedBug, trace, simulation -> {
-            simulation.workload.setTrading(true);
-            scenario.runOn(simulation);
-        });
+        return runScript(
+                seed, Shape.drawShape(seed), scenario.getFirstRulesVersion(), plantedBug, trace, simulation -> {
+                    simulation.workload.setTrading(true);
+                    scenario.runOn(simulation);
+                });
     }
 
     /** Sets the exchange up, runs {@code script}, waits for the cluster to heal and checks its final state. */
     static RunResult runScript(
-            long seed, Shape shape, PlantedBug plantedBug, @Nullable PrintWriter trace, Consumer<Simulation> script) {
-        var simulation = new Simulation(seed, shape, plantedBug, trace);
+            long seed,
+            Shape shape,
+            int rulesVersion,
+            PlantedBug plantedBug,
+            @Nullable PrintWriter trace,
+            Consumer<Simulation> script) {
+        var simulation = new Simulation(seed, shape, rulesVersion, plantedBug, trace);
         try {
             simulation.gateways.forEach(GatewayServer::start);
             simulation.startCluster(simulation.activeCluster);

@@ -3,6 +3,7 @@ package com.lucerna.exchange.simulator.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
 import com.lucerna.exchange.simulator.cluster.Server;
@@ -31,7 +32,8 @@ final class Scripts {
     static RunResult assertPasses(Shape shape, Consumer<Simulation> script) {
         var trace = new StringWriter();
         try {
-            RunResult result = Simulation.runScript(1, shape, PlantedBug.NONE, new PrintWriter(trace), script);
+            RunResult result = Simulation.runScript(
+                    1, shape, RulesVersion.PREVIOUS, PlantedBug.NONE, new PrintWriter(trace), script);
             assertThat(result.violations()).isEmpty();
             return result;
         } catch (AssertionError failure) {
