@@ -91,3 +91,5 @@ refused sessions kept trying another gateway.
 | Stopping the operator at damage that is found late | Without a supervisor it would stay down, for entries that its snapshot covers |
 | Replaying without outputs, from a stored hash | Not built: about a tenth of the engine thread by the profile, and the replay would go unchecked |
 | Incremental snapshots | Not built. They are the only way to the target of 3 s, since 30 s of log take the engine 4 s. A full save lasts 17 s at the rate that spares the log's syncs |
+
+These changes were not timed together at full size when they were made; [Performance](../docs/performance.md) has the current figure.
