@@ -78,9 +78,9 @@ Scheduler statistics by thread showed that handshakes and the compilers saturate
 path has claimed. [Placement](cpu-placement.md) answered saturation by making the polling threads give their CPUs back, load
 threads first. Each then shared its process's CPU time with four handshake threads. That this caused the send lag is
 inferred from the code. Now only a busy thread without a CPU causes a release. Connects and closes also moved off the polling
-threads, where they had taken 14% of a load thread's time in the storm.
+threads, where they had taken 14% of a load thread's time in the storm, and clients get two handshake threads in place of four.
 
-One run with both changes had 67 s of steal, and a p99 of 7.4 ms before the storm. Over a phase of 14 s, the unaffected p99
+One run with these changes had 67 s of steal, and a p99 of 7.4 ms before the storm. Over a phase of 14 s, the unaffected p99
 was 44 ms and the send lag 21 ms. But the sessions were back only after 18 s, and their orders were cancelled after 4.4 s:
 
 | Suspected cause | Change |

@@ -33,7 +33,9 @@ final class SchedulerCalls {
 
     // The layout of the first version of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
+    private static final int FLAGS_OFFSET = 8;
     private static final int RUNTIME_OFFSET = 24;
+    private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
     private SchedulerCalls() {}
 
@@ -66,8 +68,8 @@ final class SchedulerCalls {
     }
 
     /**
-     * Sets the calling thread's time slice. Linux ignores the slice before version
-     * 6.12. Returns false if the call is not permitted.
+     * Sets the calling thread's time slice, which the threads that it starts do not inherit. Linux ignores the slice
+     * before version 6.12. Returns false if the call is not permitted.
      */
     static boolean setTimeSlice(long sliceNs) {
         try (var arena = Arena.ofConfined()) {
@@ -75,6 +77,7 @@ final class SchedulerCalls {
             if (invokeFunction(SYSTEM_CALL, SCHED_GETATTR_NUMBER, 0L, attributes, attributes.byteSize(), 0L) != 0) {
                 return false;
             }
+            attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNs);
             return invokeFunction(SYSTEM_CALL, SCHED_SETATTR_NUMBER, 0L, attributes, 0L, 0L) == 0;
         }
