@@ -11,6 +11,9 @@ import com.lucerna.exchange.engine.factory.Engines;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -61,8 +64,17 @@ public final class ProductionExecutor implements BatchExecutor {
 
     /** Replaces the engine by one that is restored from its snapshot, and returns the snapshot's chunks. */
     public List<byte[]> restoreFromSnapshot() {
+        return restoreFromSnapshot(0);
+    }
+
+    /** The same, while {@code threadCount} further threads run tasks of the restore. */
+    public List<byte[]> restoreFromSnapshot(int threadCount) {
         List<byte[]> chunks = encodeChunks(engine.freeze());
-        try (EngineRestorer restorer = Engines.startRestore(verifier, engine.getRulesVersion())) {
+        try (ScheduledExecutorService threads = Executors.newScheduledThreadPool(threadCount);
+                EngineRestorer restorer = Engines.startRestore(verifier, engine.getRulesVersion())) {
+            for (int count = 0; count < threadCount; count++) {
+                var _ = threads.scheduleWithFixedDelay(restorer::maintainMemory, 0, 1, TimeUnit.NANOSECONDS);
+            }
             chunks.forEach(chunk -> restorer.addChunk(new UnsafeBuffer(chunk), 0, chunk.length));
             Engine restoredEngine = restorer.finishRestore();
             engine.close();
