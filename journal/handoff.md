@@ -86,3 +86,67 @@ machine was too slow to start a fault at its step. Three timed out on an unhealt
 have been suspended for 54 s: the wall clock ran that much longer than the monotonic one, and the one archive that I looked at
 reported that lag, because log time ignored the step for ten minutes. A step is now confirmed after its own size, from 30 s to
 ten minutes. That shortens the time in which log time is behind, and does not remove it. The matrix was not repeated.
+
+## Aiming without a race
+
+On 32 idle cores, 5c9cd1b with the production JVM options and eight exchanges **failed** in 12 of 16 groups. The run used 30 cores
+throughout. One exchange takes 5.6 cores while green starts, 2 of them for the compilers, so "about 4 cores" was wrong. In two
+groups blue aborted an undisturbed handoff, and nine waited 120 s for a step that never came, presumably after the same abort.
+In one, the divergent build had not diverged in time. No promise was broken; the longest gap was 964 ms. The manual now says four
+exchanges, and an abort before the step fails at once with its reason.
+
+| Way to aim | Verdict |
+| --- | --- |
+| Follow the servers' logs, with slow syncs | Was used. A late fault silently hits the next step, or the audit gives up |
+| Hold the step's message in the relay | Not built: the relay sees only TLS records |
+| Block the log write that ends the step, in the `LD_PRELOAD` library | Chosen. Each step ends with one known entry on one cluster, and the servers need no hook |
+
+The 25 ms syncs, the torn write and the 75 ms at green's report are kept, so the gap limit is as hard to meet as before. Two
+cancellation cases that allowed either outcome now require an abort. Runs on the shared machine, two exchanges at once:
+
+| Cases | Load average | Result |
+| --- | --- | --- |
+| `kill_green`, production JVM options | 50-114 | **Failed** in 3 of 4 groups: green's lag did not stay under 250 ms, and blue aborted |
+| `cancel`, first-tier JVM options | About 50 | Passed |
+| All, first-tier JVM options | 20-75 | **Failed** in 2 of 16 groups for the same reason. 59 attempts lost nothing; the longest gap with a majority was 528 ms |
+
+## A cluster that has diverged
+
+Only the administrator's commands remembered a divergence. A simulator test made two or three of green's operators diverge once
+and heal, and green took over. So would a build that is wrong once in a million fills, if that fill came after the announcement.
+
+| Option | Verdict |
+| --- | --- |
+| Report it to blue, which counts | Needs a new field, and a released blue would ignore it |
+| Count only a divergence that repeats from the same snapshot | The first remedy may load a later snapshot, so it need not repeat |
+| A diverged leader is never ready, and a diverged follower sends no hash while `SEAL` is the last entry | Chosen. The existing quorum does the counting. If only followers diverged, blue pauses until its timeout |
+
+A restart clears it, which is how a repaired build or machine gets a second attempt.
+
+## What the gap consists of
+
+Temporary trace points, at 50,000 requests a second and 10,000 sessions, with files in memory and a load average of 35 to 45.
+One run each, in ms after blue's leader appends `SEAL`. Waits for a core are about half of each figure.
+
+| Event | Before | With the first three changes below | With all |
+| --- | --- | --- | --- |
+| Green appends `SEAL` | 3.3 | 4.0 | 2.9 |
+| Blue appends `COMMIT` | 5.5 | 8.0 | 6.4 |
+| Green appends `COMMIT` | 7.4 | 10.3 | 12.0 |
+| Green accepts inputs | 9.5 | 12.2 | 13.8 |
+| The backlog arrives | 11.5 | 14.7 | 15.8 |
+| A gateway has the first result | 25.0 | 27.8 | 21.4 |
+
+I had expected class loading and deoptimization. The JVMs' logs had four classes and two deoptimizations in those 40 ms, none on
+the path of an order. Thread CPU times and stack samples found this instead:
+
+| Work inside the gap | Cost | Change |
+| --- | --- | --- |
+| All six operators start the snapshot of the last epoch | Six busy threads and six new files | It starts 100 ms later |
+| A shard whose standby feed source became the leader moved to a follower at once | Two TLS handshakes on the shard's thread, with no events meanwhile | It stays for 1 s |
+| The new leader interprets the input validation | 945-1,571 µs for 1,000 inputs in a fresh JVM | Compiled by C1 at the start: 97-101 µs |
+| It interprets the routing of results | Duty cycles of 1.7 and 2.3 ms of CPU | The same: 0.7 ms |
+| Each shard opens a control link to the new leader | One TLS handshake at each end; found by reading | It opens 100 ms later |
+
+Left in the gap: five syncs in sequence, the first batch's copy-on-write (2 ms here), and each shard's move of its feed
+subscriptions (2 ms).
