@@ -150,3 +150,40 @@ the path of an order. Thread CPU times and stack samples found this instead:
 
 Left in the gap: five syncs in sequence, the first batch's copy-on-write (2 ms here), and each shard's move of its feed
 subscriptions (2 ms).
+
+## On 32 idle cores
+
+The matrix **passed** on 065a2db with four exchanges, `--timing` and the production JVM options, at its first run there: 62
+attempts and 1,098,284 acknowledgments in 438 s, on 27 busy cores. The longest gap with a majority was 349 ms.
+
+| `upgrade.toml`, one run each | Gap before, at and after the handoff | Latency around it: p99, maximum | Catch-up |
+| --- | --- | --- | --- |
+| 5c9cd1b, the whole file | 25.1, 14.6, 3.9 ms | 6.8, 34 ms | 988,000/s |
+| 065a2db with trace points, the full state and rate, 30 s epochs and 130 s | **96.2**, 12.1 ms, not run | 5.5, 25 ms | 961,000/s |
+
+Neither had a violation or a refusal. One run each, on different schedules, does not establish the gain, and the changes were not
+timed separately. The 96 ms came in second 89, just before an ordinary epoch end, with green standing by. It was outside the
+traced window, and its cause is unknown. The earlier 53 ms after a handoff did not recur, and is also unexplained.
+
+In the second run, in ms after blue appended `SEAL`: green appended it at 3.8, blue appended `COMMIT` at 6.3, green appended that at
+8.0 and accepted inputs at 9.6, the backlog arrived at 11.3, and a gateway had its first result at 15.6. Blue's last results leave
+at about 3.5, hence 12.1. The largest single part is the first batches' 3.8 ms in green's engines, just after the freeze. Skipping
+green's snapshot of that epoch, which it does not sign, might remove most of that. It was not tried.
+
+## The matrix before the breakpoints
+
+These are the longest acknowledgment gaps of one run at 1,000 requests a second, with each exchange on its own machine of 4 or
+6 cores, and syncs of up to 25 ms. They include the waits for a core. Nothing was lost. The cancellations ran on a shared machine.
+
+| Fault | Handoffs | Outcome | Gap |
+| --- | --- | --- | --- |
+| None: three upgrades in a row, and each second attempt | 16 | Completed | 61-646 ms |
+| Green absent, slow, divergent or cut off from the gateways | 4 | Aborted | 173-269 ms |
+| Green killed, or the clusters partitioned, before green's report | 3 | Aborted | 50-385 ms |
+| The registry down across the boundary | 1 | Completed | 503 ms |
+| A cancellation at four steps | 4 | Aborted until the report | 111-307 ms |
+| Blue's leader killed, at each step | 7 | 2 aborted | 143-293 ms |
+| Blue's leader paused, at each step | 7 | 2 aborted | 150-663 ms |
+| Green's leader killed, at each step | 7 | Completed | 69-401 ms |
+| Green's leader paused, at each step | 7 | Completed | 169-491 ms |
+| Green killed, or the clusters partitioned, after green's report | 3 | Completed after the repair; explicit answers until then | The outage |
