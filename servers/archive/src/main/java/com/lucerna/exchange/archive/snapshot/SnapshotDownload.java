@@ -51,7 +51,8 @@ public final class SnapshotDownload implements LinkListener {
         this.clock = clock;
         pacer = new Pacer(clock, mibPerSecond * Pacer.BYTES_PER_MIB);
         deadlineNs = clock.nanoTime() + REPLY_TIMEOUT_NS;
-        link = network.connect(new InetSocketAddress(source.host(), source.snapshotPort()), LinkKind.INTERNAL, this);
+        link = network.connect(
+                InetSocketAddress.createUnresolved(source.host(), source.snapshotPort()), LinkKind.INTERNAL, this);
     }
 
     /** Sends the next request when the rate allows it, and ends a download whose source is silent. */

@@ -84,6 +84,10 @@ final class SimulatedLink implements Link {
     }
 
     void startConnecting(InetSocketAddress address, LinkKind kind) {
+        if (network.identity.role() == PeerIdentity.Role.OPERATOR && !address.isUnresolved()) {
+            throw new AssertionError(
+                    "address=" + address + " was resolved on an agent's thread, which a slow resolver blocks");
+        }
         long deadlineMs = scheduler.getNowMs() + kind.getHandshakeTimeoutMs();
         long handshakeNs = 4 * (fabric.drawArrivalNs() - scheduler.getNowNs());
         scheduler.scheduleAtNs(scheduler.getNowNs() + handshakeNs, () -> tryConnect(address, kind, deadlineMs));

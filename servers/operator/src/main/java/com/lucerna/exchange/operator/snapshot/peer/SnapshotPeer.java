@@ -109,7 +109,7 @@ public final class SnapshotPeer implements LinkListener {
         deadlineNs = nowNs + SILENCE_TIMEOUT_NS;
         if (link == null) {
             link = network.connect(
-                    new InetSocketAddress(member.host(), member.snapshotPort()), LinkKind.INTERNAL, this);
+                    InetSocketAddress.createUnresolved(member.host(), member.snapshotPort()), LinkKind.INTERNAL, this);
         } else {
             closeLink();
         }
