@@ -134,7 +134,7 @@ the archive ran under `SCHED_IDLE`, and the CPU placement counted its time as id
 | On the logs' disk | 1 s | 1.06 | 1.30 | 1.21 | 31 |
 | In memory, in place of a disk of its own | 1 s | 1.01 | 1.04 | 1.10 | 2.0 |
 
-So the export from a follower costs at most 3%, and the shared disk the rest.
+So with neither the disk nor the CPUs contended, the archive cost about 3% (5% by the means), in that one run.
 
 - RocksDB's auto-tuned rate limiter, with a period of 3 ms, was meant to spread the writes. On the disk the index then fell
   27 and 82 s behind. It wrote about 20 MB/s, the limiter's floor, probably because a writer that waits for the disk never
@@ -147,3 +147,21 @@ So the export from a follower costs at most 3%, and the shared disk the rest.
 Each order of a page cost a seek for its creation time, through every memtable and level. The row now holds the age of a
 recent order. Through the SDK at 40,000 messages a second, in two simultaneous runs on an overloaded machine, a page over
 all markets took 12.8 ms instead of 17.0 at the median, and 28 ms instead of 39 at p99.
+
+### Result
+
+docs/history.md has the last runs, with default settings and 30 s of peak. The target of 5% is missed on a shared machine.
+
+| Run | Steal | Idle CPUs | Disk writes, MB/s | p50 | p99 | p99.9 | Median 1 s p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Without | 18.6 s | 2.7 | 65 | 0.82 | 3.79 | 5.3 | 3.76 |
+| With | 0.9 s | 0.7 | 152 | 0.66 | 3.69 | 26 | 2.07 |
+| Without | 0.5 s | 2.8 | 90 | 0.62 | 1.27 | 2.3 | 1.13 |
+| With | 1.1 s | 0.6 | 150 | 0.68 | 4.08 | 17 | 2.14 |
+| Without | 0.1 s | 2.8 | 101 | 0.52 | 0.96 | 1.3 | 0.86 |
+| With | 0.2 s | 0.8 | 153 | 0.60 | 4.45 | 42 | 1.27 |
+
+Each run with an archive had two to four seconds with a p99 of 11 to 50 ms, which the earlier run in memory lacked. Not
+tried: paced deletion of the index's files, `SCHED_IDLE` in the product, and an archive on another host at this load. Why a
+page takes 100 ms at the peak, against 10 ms at a fifth of it, was not traced. Each read waits for the pending batch, and
+the archive had less than one idle CPU.
