@@ -243,7 +243,7 @@ class SnapshotRestoreTest {
         var restore = node.agent.restoreSnapshot(new RestoreRequest(100, 0));
         runUntilLoaded(5);
         nodes.get(1).isPaused = true;
-        cluster.runFor(6000);
+        cluster.runFor(1000);
         assertThat(restore).isCompleted();
         assertThat(node.restorer.chunkHashes).isEqualTo(SyntheticState.hashChunks(1));
     }

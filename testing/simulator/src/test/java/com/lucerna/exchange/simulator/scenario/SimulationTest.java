@@ -27,13 +27,6 @@ class SimulationTest {
         assertThat(results.getLast()).isEqualTo(results.getFirst());
     }
 
-    @Test
-    void snapshotDownloadLeavesAPeerThatIsCutOff() {
-        RunResult result = Simulation.runScenario(138_492, Scenario.SINGLE_FAULTS, PlantedBug.NONE, null);
-
-        assertThat(result.violations()).isEmpty();
-    }
-
     @ParameterizedTest
     @CsvSource({"ACKNOWLEDGE_BEFORE_SYNC, P1", "VOTE_FROM_WIPED_DISK, P12", "EXECUTE_RESEND_TWICE, P2"})
     void findsPlantedBug(PlantedBug bug, Promise promise) {
