@@ -151,3 +151,35 @@ Seed 210355 (`MIXED_FAULTS`, at 4d871a9) reported two executions of one position
 failed before its sync. The follower woke 380 ms later, executed that batch, learned of the new term, and restored its state, as
 [designed](execution-during-sync.md). Nothing was released. `ExecutionHistory` allowed a lost batch only before its replacement, and
 now allows either order. Its check that all operators commit the same entries is unchanged.
+
+## The fifth check
+
+Another model, which wrote none of them, read every change since 5c9cd1b of an existing test, simulator check or audit check. The
+bench's checker and the workloads' bounds did not change. Its verdicts are model-labelled. The two repairs are its own, and nobody
+else has checked them. Only the first four rows were declared above.
+
+| Change | Verdict |
+| --- | --- |
+| `ExecutionHistory` accepts a lost batch after its replacement | The old check was wrong, but the new one was **weaker**, and is repaired: it ignored the late execution's outputs. Each execution is now compared with every earlier one of its position |
+| `ClockJumpTest`, `LogClockTest`, `StepFilterTest`, `TestOperator` | As strict: exact values for a changed policy. Under rules version 2, log time now follows a forward step of up to an hour at once, as the release did |
+| `LimitsTest`, `WithdrawalTest` | As strict. The sixth rate and the old backup are now required to be refused |
+| `CatchUpTargetTest` | As strict: the slow disk only establishes the precondition, and ends before the timed wait |
+| `SimulationTest.snapshotDownloadLeavesAPeerThatIsCutOff` pinned a seed, whose schedule changes with any new random draw | **Ineffective**, since an unknown commit, and repaired. It passed with the stall detection removed. `SnapshotRestoreTest.finishesADownloadAfterAPeerFreezes` replaces it: that allows 1 s in place of 6, and fails without the detection |
+| Simulator: the three scenarios without an upgrade run rules version 3 | As strict. The upgrade scenarios and the scripts still start on version 2 |
+| `PartialFailureTest` requires no refusal or unknown outcome when a gateway is cut off | Stricter: it had allowed them for a second |
+| Handoff matrix: breakpoints in the log writes replace polling, and the error for a slow machine is gone | As strict. A blocked write holds each step until its fault begins, and an earlier abort is a violation. `green_sealed` now means written by a majority rather than committed, which `reported` covers. A late fault at `boundary` can find `SEAL` appended, but not written |
+| Handoff matrix: two more required aborts, all shards connected to the retired cluster, a refused public read, upgrades to and from five operators | Stricter |
+| Audit: the new cluster must reach every gateway before the announcement | As strict: `upgrade announce` has that precondition |
+| Audit: a heap option is omitted; the planted retry bug zeroes both retentions | As strict |
+| `ReleaseUpgradeTest`, `KeyCustodyUpgradeTest` | Stricter: no manual copy, the first fill must be imported, and an announcement without an archive is refused |
+| `BoundaryTest` | 4d871a9 enlarged its fund for a daily limit, and 08858a1 removed both. It now has one more assertion |
+| `SolvencyScenarioTest`, `ClosedOrderLimitTest`, `RegistryCrashTest`, `ReplacedHistoryTest`, `AdministrationTest`, `HistoryIndexTest`, `RandomHistory` | The same assertions, with more cases |
+| `CpuPlacementTest` | It follows a changed policy, and asserts both sides of it. No fault test |
+| The recording under rules version 3 | Recorded again for unreleased rules. That of the release is unchanged |
+
+Three checks went beyond reading:
+
+- The released engine executed 1,500 of the release's random histories, 616,606 batches. Under rules version 2 the present engine had the
+  same output hash and next deadline after each batch, and the same snapshot hash at every 50th, where it was also restored.
+- No test restored many accounts' orders on several threads. `ConcurrentRestoreTest` does, and fails without the lock on the conditions.
+- Simulator seeds 210,000 to 211,499 passed with the repaired `ExecutionHistory`.
