@@ -6,7 +6,6 @@ import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.cluster.PlantedBug;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
