@@ -12,6 +12,8 @@ earlier ones. This file says what bound each size, and what went wrong.
 | 100-103 | 1-2 | Steal; feed bytes from 400,000/s |
 | 975 | 1 | Steal on a gateway's machine |
 | 1,000 | 4 | For catch-up, one TCP connection. The p99 is not attributed |
+| 27 | 5 | The leader's packets, until writes were paced |
+| 25-47 | 5 | The bytes of one connection: a feed from 600,000/s, and the log from 800,000/s |
 
 ## 21 machines (185a3f1, 66c404c)
 
@@ -304,7 +306,7 @@ injected fault. The comparison with the feed was left undone, and no other promi
 
 ### 1,000 machines (c603581 to ad2753f)
 
-[docs/scale.md](../docs/scale.md) has the figures. All 971 workers left a result, and every check passed. After the collapse
+[A separate page](scale-1000-machines.md) has the figures. All 971 workers left a result, and every check passed. After the collapse
 with 3 gateways, the run took 16 gateways of one shard instead of the rehearsed 8 of two. That left out the feed shards that
 the gateway page advises, and the layout was not rehearsed.
 
@@ -343,6 +345,35 @@ are one link for each gateway, and batching the leader's writes while its socket
 
 P8 was reported again, for four seconds. A gateway says `NO_MAJORITY` after 800 ms without the leader, and cannot tell a
 saturated network from a lost majority.
+
+## Fifth attempt: the causes, on 25 to 47 machines
+
+Counting packets confirmed the last guess: see [write pacing](write-pacing.md). With it, goodput rose with the offered rate up to 1,400,000/s,
+where it had collapsed from 400,000/s. The changes below came in one commit (d6d92e51), so their gains on machines were not measured apart.
+
+| Fault | Cause, from reading the code and from a test | Change |
+| --- | --- | --- |
+| `NO_MAJORITY` with every operator up | The leader's status waited behind its results. And any unknown outcome during a handover said "cut off", after which the SDK refused with that reason | A control link, and 400 ms without any elected leader before either answer |
+| A handover for one or two shards | The brief silences of different shards added up | One shard must be missing throughout |
+| A handover at 800,000/s | A loaded leader is slower than idle followers | A surge excuses 200 ms |
+| Refusals after a gateway's restart | A busy session moved to a shard whose queue limit followed its rate only after 1 to 2 s | The limit follows the rate of results too |
+| A maker waited 2.2 s at a gateway without operators | It was told only after 800 ms | A `CutOff` notice after 300 ms |
+
+Letting followers vouch for the leader would have needed no further link. It was rejected on paper: a gateway that misses only the leader
+would then keep its sessions.
+
+- **A hanging resolver stopped every checkpoint.** The snapshot thread resolved a dead peer's name itself, and a save took 45 s instead of 21 s,
+  ending only when the resolver did. After ce676c79 it took 20 s. The simulator now rejects an operator's connect to a resolved address.
+- **Not built:** compressing the log and the feeds between servers, or spreading them over several connections. Either should raise
+  the limits of this network. Nor was the fourth round trip of five operators removed: a follower that executed an entry on receipt would
+  have to load a snapshot whenever a failover dropped that entry.
+- **Upgrade gaps** were 63 ms (dc288ae7), 72 ms (1af9e620) and 40 ms (ce676c79). In the second, blue's commit of `SEAL` and green's of `COMMIT`
+  were 21 ms apart. The rest was not traced.
+- **No run on 1,000 machines followed,** because the rehearsal missed the upgrade gap and refused one message. Its planned loss of the leader and pause of the
+  majority were not injected in time, so its check of P1 could not have failed. The run with power losses covers both.
+- **Void runs.** One missed its start time. In another the operators' keys had been copied without a sync, and the power loss emptied them.
+
+The runs cost 230 core-hours.
 
 ## Figures of the first three attempts
 

@@ -29,4 +29,28 @@ resting orders. Two figures in a cell are two separate phases.
 | 600,000 | 2 | 43,000 | 31 | 68 | 47 |
 | 600,000 | 1 | 37,000 | 33 | 57 | 31 |
 
-Two writes were chosen as the middle. A path whose lowest round trip is under 0.2 ms is not paced, so nothing changes on one machine.
+The echo itself made about 20,000 of those packets a second. The later runs sent a fifth as many echoes from each machine.
+
+## Tuning
+
+The guess was that the four links between operators should be paced less than the many to shards. A variant therefore gave each thread a
+budget of writes for each round trip, shared by its busy links. Each row is three phases of 6 to 8 s at 200,000/s, alternated within one run.
+
+| Shards | Writes in a round trip | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 24 | 2 a link | 30, 24, 27 | 59, 43, 45 |
+| 24 | 4 a link | 28, 21, 25 | 50, 38, 44 |
+| 24 | 16 a thread, 2 to 8 a link | 24, 22, 26 | 46, 41, 51 |
+| 24 | 16 a thread, 1 to 8 a link | 27, 27, 26 | 51, 52, 52 |
+| 24 | 32 a thread, 2 to 16 a link | 25, 23, 24 | 46, 44, 46 |
+| 48 | 2 a link | 24, 23, 22 | 60, 45, 42 |
+| 48 | 4 a link | 23, 24, 22 | 45, 49, 39 |
+| 48 | 32 a thread, 1 to 4 a link | 25, 24, 20 | 49, 83, 39 |
+| 48 | The same, and 3 saved | 24, 23, 21 | 45, 58, 44 |
+| 48 | 32 a thread, 1 to 2 a link, and 3 saved | 22, 22, 20 | 40, 56, 42 |
+
+The differences are near the noise. At 600,000/s the last row had a p99 of 77 ms, against 145 and 154 ms with four writes. Its budget
+binds only above 16 busy links in a thread, and the leader had 16 trading shards in each. So the budget was dropped without a commit, and
+two writes with three saved were kept. The docs' figures for 16 gateways are those of the last row.
+
+A path whose lowest round trip is under 0.2 ms is not paced, so one machine should be unaffected. That was not timed by itself.
