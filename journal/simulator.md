@@ -76,3 +76,13 @@ for them in `RollbackTest`, `KnownFailuresTest` and `RecoveryTest` fail on the c
 
 Every run started with the previous rules, so the half of the seeds without an upgrade never met the rules that a new exchange
 uses, among them the bounds of the true time. Those scenarios now start with the current rules.
+
+## 100,000 seeds on 3c60a04
+
+Seeds 1,000,000 to 1,099,999 ran on 400 cores in under 5 minutes. Two failed, both on the 300 ms limit of a failover. Neither lost
+anything, and neither is fixed. The limit and the schedule are unchanged.
+
+| Seed | Gap | Cause |
+| --- | --- | --- |
+| 1035648 | 2,344 ms | A follower's state had been corrupted 360 ms before the leader lost power, and it learned of that only afterwards. It then did not load a snapshot until the third operator returned; I did not trace that wait |
+| 1035972 | 315 ms | The followers' leader timeout was still doubled, a second after a CPU limit on one of them had ended |

@@ -108,3 +108,10 @@ path begins with directories, and their servers never exit cleanly.
 
 In seed 722157 a lagging operator waited forever for a certificate that needed its own signature, and trading stopped. With
 382b2d0, which bounds that wait, the same faults pass.
+
+## The whole suite on two cores
+
+`bin/test` at babaf1c took 51 minutes on two cores of a machine whose other cores were overloaded. Three tests failed. Two of them did not
+depend on the cores, and are fixed. The third was the upgrade from five operators to three in the process `UpgradeTest`: blue aborted three
+handoffs, because green was not ready or lagged by over 250 ms. That class passed unchanged on two cores at d7aeb47, in 442 s. Nothing
+was changed for it, so it has little slack there.
