@@ -166,3 +166,12 @@ The simulator ran 2,301 seeds from 500000 before these fixes, and 5 failed; seed
 ## The long audit of rules version 3
 `bin/audit --clusters 8 --faults 200` on c73c2a5, with the production JVM options and without `--timing`, beside the other
 checks at a load average of up to 200: 205 faults, 2,082,503 acknowledgments and no violation, in 553 s, at the first attempt.
+
+## After the bounds of the true time, the faster start and the control link
+
+Six exchanges at once, without `--timing`, beside other work. Both runs were first attempts.
+
+| Commit | Faults | Acknowledged | Violations |
+| --- | --- | --- | --- |
+| 8c522a9 | 120 | 1,131,111 | 0 |
+| 3c60a04, `--seed 501` | 204 | 1,908,368 | 0 |
