@@ -196,7 +196,7 @@ At 1,200,000/s on that machine the p99 was 17.9 ms, and 12 ms of it lay between 
 
 ### Result
 
-docs/performance.md has the figures. The reference, overload, archive and five-operator runs there are of bb49b4a with the
+The next section has the figures. The reference, overload, archive and five-operator runs are of bb49b4a with the
 second order-port thread; failover and crash of c73c2a5; upgrade of 976fe62; storm of 08a0295. The runs that it leaves out:
 
 | Run | Conditions | Result |
@@ -209,3 +209,38 @@ second order-port thread; failover and crash of c73c2a5; upgrade of 976fe62; sto
 | The engine alone, c73c2a5 | The same machine | 3.04, 1.94 and 2.43 million/s |
 
 I had expected the newer processor to do better. Its medians were lower and its tails far higher, and I did not find out why.
+
+### The fourth round's figures
+
+The reference runs alternated with release 0.1.0 and with Aeron. Times are in ms.
+
+| System | Seed | Steal | p50 | p99 | p99.9 | Maximum | Worst 1 s p99 | Full feed, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| This version | 71 | 1 s | 0.52 | **0.95** | 1.3 | 3.3 | 1.2 | 5.2 |
+| This version | 72 | 2 s | 0.53 | **1.03** | 1.4 | 7.2 | 1.3 | 5.0 |
+| This version | 73 | 4 s | 0.61 | **1.31** | 2.6 | 8.7 | 2.9 | 5.3 |
+| 0.1.0 | 71 | 37 s | 0.72 | 2.13 | 4.1 | 10.2 | 5.2 | 4.1 |
+| 0.1.0 | 72 | 1 s | 0.67 | 1.55 | 2.3 | 11.4 | 3.9 | 3.9 |
+| 0.1.0 | 73 | 1 s | 0.65 | 1.60 | 2.5 | 14.5 | 4.5 | 3.5 |
+| Aeron | | | 0.80 | 1.37 | 4.2 | 8.6 | | |
+| Aeron | | | 0.80 | 1.37 | 4.8 | 13.6 | | |
+| Aeron | | | 0.81 | 1.34 | 1.9 | 4.0 | | |
+
+Each version ran with its own load generator, and this one's draws messages ahead, so a part of the gain may be the
+generator's: its own delay at p99 is 0.10 ms, against 0.17. A checkpoint stalls matching for 0.09 to 0.10 ms. The full feed
+is slower than in 0.1.0, and missed its bound of 5 ms in two runs.
+
+| Workload | Figure | Measured | Bound | Steal |
+| --- | --- | --- | --- | --- |
+| `overload.toml` | p99 at 600,000/s and at 1,000,000/s | **5.3 and 16 ms** | 4 and 10 ms | 1 s |
+| | p99 at 2,000,000/s, of which 18% are refused | **481 ms**, nearly all in the generator | 100 ms | |
+| `upgrade.toml` | Longest acknowledgment gap | 19 ms | 25 ms | 54 s |
+| | Catch-up of the new cluster | **1,070,000/s** | 1,500,000/s | |
+| | p99 during the catch-up | **9.6 ms** | 5 ms | |
+| `storm.toml` | p99 with unbatched makers | **4.4 ms** | 3 ms | 66 s |
+| | p99 of the other sessions while 80% reconnect | **655 ms** | 20 ms | |
+| | Trading resumes after all operators lose power | **17.6 s** | 8 s | |
+
+The runs of ce676c7 in docs/performance.md alternated with Aeron only, so they show neither a gain nor a loss against these. Aeron
+was faster on that day, which moved the ratio from 0.75 to 0.88. `storm.toml` also ran on the development machine, with 128 s of steal and
+beside other work: unbatched 50 ms, unaffected 934 ms, and trading resumed after 19 s, of which the replay took 9.
