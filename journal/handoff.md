@@ -187,3 +187,9 @@ These are the longest acknowledgment gaps of one run at 1,000 requests a second,
 | Green's leader killed, at each step | 7 | Completed | 69-401 ms |
 | Green's leader paused, at each step | 7 | Completed | 169-491 ms |
 | Green killed, or the clusters partitioned, after green's report | 3 | Completed after the repair; explicit answers until then | The outage |
+
+## The matrix on 3c60a04
+
+With four exchanges and `--timing` on the otherwise idle development machine, all 63 attempts passed at the first try: 48 completed and
+15 aborted. The longest gap under the limit of 1 s was 578 ms, when blue's leader was killed at green's report. Killing or cutting off
+all of green after its report stopped trading until the repair, for 2.4 to 10 s.
