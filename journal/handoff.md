@@ -193,3 +193,8 @@ These are the longest acknowledgment gaps of one run at 1,000 requests a second,
 With four exchanges and `--timing` on the otherwise idle development machine, all 63 attempts passed at the first try: 48 completed and
 15 aborted. The longest gap under the limit of 1 s was 578 ms, when blue's leader was killed at green's report. Killing or cutting off
 all of green after its report stopped trading until the repair, for 2.4 to 10 s.
+
+With eight exchanges on the same machine it **failed** in 6 of 16 groups. In five, blue aborted before the step, because green lagged or
+reported late. In one, the divergent build reported no divergence in time. No promise was broken, and the longest bounded gap was 668 ms.
+Going from eight exchanges to four had halved the load of a failing fault test, so the manual gives eight again. What is left to fix is
+the CPU time that a new cluster needs while it starts.
