@@ -5,6 +5,7 @@
   <artifactId>lucerna-system-tests</artifactId>
   <description>Tests of whole exchanges on real processes, and of the project's structure</description>
   <dependencies>
+    <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-test-support</artifactId></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-cli</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit-junit6</artifactId></dependency>
     <dependency><groupId>com.lucerna.exchange</groupId><artifactId>lucerna-market-maker-example</artifactId><version>${project.version}</version><scope>test</scope></dependency>

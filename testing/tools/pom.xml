@@ -35,6 +35,10 @@
                   <include>*:jackson-dataformat-cbor</include>
                 </includes>
               </artifactSet>
+              <filters>
+                <!-- This package needs JUnit. -->
+                <filter><artifact>*:lucerna-test-support</artifact><excludes><exclude>com/lucerna/exchange/expectation/**</exclude></excludes></filter>
+              </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
               </transformers>

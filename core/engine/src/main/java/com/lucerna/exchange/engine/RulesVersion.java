@@ -1,11 +1,17 @@
 package com.lucerna.exchange.engine;
 
-/** The versions of the trading rules that this release executes: its own and the one before it. */
+/** The versions of the trading rules that this release executes: its own and every released one. */
 public final class RulesVersion {
-    /** The version that {@code docs/trading-rules.md} describes. Code tests for it with {@code state.hasRules(V3)}. */
+    /** Released. Stored logs, backups and archives need its outputs and snapshot bytes to stay the same. */
+    public static final int V2 = 2;
+
+    /** Released, like {@link #V2}. */
     public static final int V3 = 3;
 
-    public static final int CURRENT = 3;
+    /** The version that {@code docs/trading-rules.md} describes. Code tests for it with {@code state.hasRules(V4)}. */
+    public static final int V4 = 4;
+
+    public static final int CURRENT = 4;
     public static final int PREVIOUS = CURRENT - 1;
 
     /** Version 1 has the rules and the state format of version 2, so data stored under either opens. */
@@ -15,7 +21,7 @@ public final class RulesVersion {
 
     /** Returns the latest version of the SBE schemas that the engine accepts and emits under these rules. */
     public static int getMessageVersion(int rulesVersion) {
-        return rulesVersion < V3 ? 1 : 2;
+        return Math.clamp(rulesVersion - 1, 1, 3);
     }
 
     public static boolean isSupported(int rulesVersion) {

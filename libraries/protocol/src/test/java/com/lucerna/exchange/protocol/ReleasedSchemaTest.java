@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xml.sax.InputSource;
 import uk.co.real_logic.sbe.xml.CompositeType;
 import uk.co.real_logic.sbe.xml.EnumType;
@@ -20,14 +23,17 @@ import uk.co.real_logic.sbe.xml.Type;
 import uk.co.real_logic.sbe.xml.XmlSchemaParser;
 
 /** Fails if a released element of a schema changes, or if a new one lacks its {@code sinceVersion}. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 final class ReleasedSchemaTest {
-    private static final int RELEASED_VERSION = 1;
-
     private final Set<String> lines = new TreeSet<>();
+
+    @Parameter
+    private int releasedVersion;
 
     @Test
     void keepsEveryReleasedLayoutAndCode() throws Exception {
-        for (String name : List.of("trading.xml", "input.xml", "session.xml", "link.xml")) {
+        for (String name : List.of("trading.xml", "input.xml", "session.xml", "link.xml", "history.xml")) {
             MessageSchema schema = XmlSchemaParser.parse(
                     new InputSource(Path.of("src/main/sbe", name).toUri().toString()),
                     ParserOptions.builder()
@@ -36,7 +42,7 @@ final class ReleasedSchemaTest {
                             .build());
             assertThat(schema.version()).as("version of " + name).isEqualTo(MessageVersions.LATEST);
             for (Message message : schema.messages()) {
-                if (message.sinceVersion() <= RELEASED_VERSION) {
+                if (message.sinceVersion() <= releasedVersion) {
                     lines.add("message %s %d.%d%s"
                             .formatted(message.name(), schema.id(), message.id(), describeFields(message.fields())));
                 }
@@ -44,7 +50,7 @@ final class ReleasedSchemaTest {
         }
         assertThat(lines)
                 .containsExactlyInAnyOrderElementsOf(
-                        Files.readAllLines(Path.of("src/test/resources/schema-version-" + RELEASED_VERSION + ".txt")));
+                        Files.readAllLines(Path.of("src/test/resources/schema-version-" + releasedVersion + ".txt")));
     }
 
     private String describeFields(List<Field> fields) {
@@ -53,7 +59,7 @@ final class ReleasedSchemaTest {
         for (Field field : fields) {
             boolean isPart = field.groupFields() != null || field.isVariableLength();
             String position = isPart ? "#" + partIndex++ : "@" + field.computedOffset();
-            if (field.sinceVersion() <= RELEASED_VERSION) {
+            if (field.sinceVersion() <= releasedVersion) {
                 String type = field.groupFields() == null
                         ? describeType(field.type())
                         : "{" + describeFields(field.groupFields()) + " }";
@@ -68,13 +74,13 @@ final class ReleasedSchemaTest {
             case EnumType enumeration ->
                 lines.add("enum " + type.name() + " "
                         + enumeration.validValues().stream()
-                                .filter(value -> value.sinceVersion() <= RELEASED_VERSION)
+                                .filter(value -> value.sinceVersion() <= releasedVersion)
                                 .map(value -> value.name() + "=" + value.primitiveValue())
                                 .toList());
             case SetType set ->
                 lines.add("set " + type.name() + " "
                         + set.choices().stream()
-                                .filter(bit -> bit.sinceVersion() <= RELEASED_VERSION)
+                                .filter(bit -> bit.sinceVersion() <= releasedVersion)
                                 .map(bit -> bit.name() + "=" + bit.primitiveValue())
                                 .toList());
             case CompositeType data ->

@@ -222,7 +222,7 @@ final class MatchingScenarioTest extends ScenarioSupport {
 
     @Test
     void feeChangeAppliesFromItsLogPositionUnderEitherRulesVersion() {
-        executor.setRulesVersion(RulesVersion.PREVIOUS);
+        executor.setRulesVersion(RulesVersion.V2);
         parameters.takerFeePpm = 500;
         applyParameters();
         executeTrade(A, B, 100, 100);

@@ -111,7 +111,7 @@ final class RandomHistory {
             executeBatch(draws.corruptBytes(EncodedMessage.joinList(inputs)));
             runRandomQuery();
             if (draws.drawChance(versionChangeProbability)) {
-                executor.setRulesVersion(draws.pickOne(RulesVersion.PREVIOUS, RulesVersion.CURRENT));
+                executor.setRulesVersion(draws.pickOne(RulesVersion.V2, RulesVersion.V3, RulesVersion.CURRENT));
             }
         }
         for (int count = 0; executor.hasPendingWork(); count++) {

@@ -53,10 +53,12 @@ public final class ExchangeState {
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < this.rulesVersion) {
-            knownOrders.clearLaterFields();
-            timers.shiftDeadlines(getNowMs() - getSteadyMs());
-            markets.shiftPriceTimes(getNowMs() - getSteadyMs());
-            sessions.results.clearTimes();
+            if (rulesVersion < RulesVersion.V3) {
+                knownOrders.clearLaterFields();
+                timers.shiftDeadlines(getNowMs() - getSteadyMs());
+                markets.shiftPriceTimes(getNowMs() - getSteadyMs());
+                sessions.results.clearTimes();
+            }
             globalTable.prepareWrite(global);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);

@@ -40,7 +40,7 @@ public record OperatorSpec(
     public OperatorSpec {
         cluster.getOperator(operatorId);
         if (!RulesVersion.isSupported(cluster.rulesVersion())) {
-            throw new UserInputException("this release runs rules versions " + RulesVersion.PREVIOUS + " and "
+            throw new UserInputException("this release runs rules versions " + RulesVersion.V2 + " to "
                     + RulesVersion.CURRENT + ", not rules_version=" + cluster.rulesVersion());
         }
     }

@@ -62,7 +62,7 @@ final class MessageValidator {
         if (decoder == null
                 || Messages.getSchemaId(buffer, 0) != decoder.sbeSchemaId()
                 || version < 1
-                || version > (rulesVersion < 3 ? 1 : 2)
+                || version > Math.max(1, rulesVersion - 1)
                 || Messages.getBlockLength(buffer, 0) != getBlockLength(decoder, version)) {
             return null;
         }

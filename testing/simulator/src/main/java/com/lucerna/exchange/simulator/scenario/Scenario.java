@@ -25,11 +25,12 @@ public enum Scenario {
         return values()[Math.floorMod(seed, values().length)];
     }
 
-    /** An upgrade starts from the last release's rules, and any other run with those of a new exchange. */
+    /** An upgrade starts from a release's rules, and any other run with those of a new exchange. */
     int getFirstRulesVersion() {
         return switch (this) {
             case SINGLE_FAULTS, MIXED_FAULTS, LOST_DISK -> RulesVersion.CURRENT;
-            case UPGRADE, UPGRADE_WITH_MIXED_FAULTS, UPGRADE_WITH_LOST_DISK -> RulesVersion.PREVIOUS;
+            case UPGRADE, UPGRADE_WITH_LOST_DISK -> RulesVersion.V2;
+            case UPGRADE_WITH_MIXED_FAULTS -> RulesVersion.V3;
         };
     }
 

@@ -13,9 +13,11 @@ import java.util.stream.Stream;
 record Build(JavaLauncher launcher) {
     static final Build CURRENT = new Build(JavaLauncher.forThisBuild());
 
-    static Build buildRelease() {
-        String jar =
-                runProcess(List.of("../../bin/build-release")).lines().toList().getLast();
+    static Build buildRelease(Release release) {
+        String jar = runProcess(List.of("../../bin/build-release", release.commit))
+                .lines()
+                .toList()
+                .getLast();
         return new Build(JavaLauncher.forDistribution(Path.of(jar)));
     }
 

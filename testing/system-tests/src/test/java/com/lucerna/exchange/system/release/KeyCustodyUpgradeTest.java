@@ -22,7 +22,7 @@ final class KeyCustodyUpgradeTest {
     @Test
     void administratorKeepsNoValidOperatorKey(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException {
-        Build release = Build.buildRelease();
+        Build release = Build.buildRelease(Release.FIRST);
         try (var hosts = new SeparateHosts(directory)) {
             Path administratorDirectory = hosts.getDirectory(ADMINISTRATOR_NAME);
             release.runCommand(

@@ -48,7 +48,7 @@ final class ReleaseUpgradeTest {
 
     @BeforeAll
     static void recordReleasedExchange() {
-        release = Build.buildRelease();
+        release = Build.buildRelease(Release.FIRST);
         directory = rootDirectory.resolve("released");
         release.runCommand(directory, "init --base-port 0 --epoch-s 2 --election-timeout-ms 300");
         // 'cluster up' detaches the servers, so they would outlive an interrupted test.
@@ -154,7 +154,7 @@ final class ReleaseUpgradeTest {
     @Test
     void opensReleasedDataByColdStart() {
         CURRENT.runCommand(directory, "cluster up");
-        assertThat(readRulesVersion()).isEqualTo(RulesVersion.PREVIOUS);
+        assertThat(readRulesVersion()).isEqualTo(RulesVersion.V2);
         waitForCheckpoint();
         checkDataWithReleasedCommands();
     }

@@ -46,7 +46,7 @@ class RecordedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {RELEASED_RULES_VERSION, RulesVersion.CURRENT})
+    @ValueSource(ints = {RulesVersion.V2, RulesVersion.V3})
     void replaysToTheRegisteredDigestsAndPaysTheRecordedWithdrawal(int rulesVersion, @TempDir Path recording)
             throws IOException {
         extractArchive(rulesVersion, recording);

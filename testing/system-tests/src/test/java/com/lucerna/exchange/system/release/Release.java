@@ -1,0 +1,21 @@
+package com.lucerna.exchange.system.release;
+
+import com.lucerna.exchange.engine.RulesVersion;
+
+/** The released commits, whose exchanges this build must take over. */
+enum Release {
+    FIRST("864b79da2ed973e9f535338e5d014955e1cac0ed", RulesVersion.V2, 6),
+    SECOND("4cf8e2c5cfb738611ba4074781eae13bfc16320e", RulesVersion.V3, 8);
+
+    final String commit;
+    final int rulesVersion;
+
+    /** The number of processes that 'cluster up' starts by default. */
+    final int serverCount;
+
+    Release(String commit, int rulesVersion, int serverCount) {
+        this.commit = commit;
+        this.rulesVersion = rulesVersion;
+        this.serverCount = serverCount;
+    }
+}
