@@ -8,6 +8,7 @@ import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.ClusterMember;
+import com.lucerna.exchange.operator.handoff.SourceRotation;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
@@ -52,6 +53,7 @@ public final class LogCopier implements Agent {
     private final Runnable wakeReader;
     private final EntryMerger merger;
     private final Map<SourceKey, LogSource> sources = new LinkedHashMap<>();
+    private final SourceRotation<LogSource> rotation = new SourceRotation<>();
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
     private final EntryRun entries = new EntryRun();
     private volatile @Nullable LogSource source;
@@ -143,8 +145,10 @@ public final class LogCopier implements Agent {
         for (LogSource each : sources.values()) {
             if (each.prunedPosition < nextPosition - 1 || each.equals(current)) {
                 highestPosition = Math.max(highestPosition, each.verifiedPosition);
-                hasCurrentFollower |=
-                        !each.isLeader && hasNewEntries(each) && each.verifiedPosition >= current.verifiedPosition;
+                hasCurrentFollower |= !each.isLeader
+                        && !rotation.isTried(each)
+                        && hasNewEntries(each)
+                        && each.verifiedPosition >= current.verifiedPosition;
             }
         }
         if (current.verifiedPosition >= expectedPosition) {
@@ -155,8 +159,8 @@ public final class LogCopier implements Agent {
             lastProgressNs = nowNs;
         }
         return current.verifiedPosition > 0
-                && nowNs - lastCurrentNs < MAX_SOURCE_LAG_NS
-                && nowNs - lastProgressNs < STALL_TIMEOUT_NS
+                && nowNs - lastCurrentNs < rotation.scaleTimeoutNs(MAX_SOURCE_LAG_NS)
+                && nowNs - lastProgressNs < rotation.scaleTimeoutNs(STALL_TIMEOUT_NS)
                 && !(current.isLeader && hasCurrentFollower);
     }
 
@@ -172,13 +176,14 @@ public final class LogCopier implements Agent {
         stopStream();
         List<LogSource> candidates =
                 sources.values().stream().filter(this::hasNewEntries).toList();
-        LogSource best = candidates.stream()
-                .filter(each -> each.prunedPosition < merger.getStartPosition(each.verifiedPosition))
-                .min(Comparator.<LogSource, Boolean>comparing(each -> each.equals(previous))
+        LogSource best = rotation.selectSource(
+                candidates.stream()
+                        .filter(each -> each.prunedPosition < merger.getStartPosition(each.verifiedPosition))
+                        .toList(),
+                Comparator.<LogSource, Boolean>comparing(each -> each.equals(previous))
                         .thenComparing(each -> each.isLeader)
                         .thenComparingInt(LogSource::getGeneration)
-                        .thenComparingLong(each -> -each.verifiedPosition))
-                .orElse(null);
+                        .thenComparingLong(each -> -each.verifiedPosition));
         if (best != null) {
             startStream(best, nowNs);
         } else if (candidates.isEmpty()) {
@@ -227,7 +232,13 @@ public final class LogCopier implements Agent {
             throw new MalformedFrameException("exported position=" + entries.getFirstPosition()
                     + " is not the expected position=" + nextPosition);
         }
-        if (!mergeEntries()) {
+        long previousPosition = log.getLastPosition();
+        boolean isMerged = mergeEntries();
+        // Each stream starts with an entry that the archive holds, which even a stalled source delivers.
+        if (!isMerged || (!entries.isEmpty() && nextPosition - 1 > previousPosition)) {
+            rotation.recordProgress();
+        }
+        if (!isMerged) {
             stopStream();
         } else if (decoder.isPruned() == Flag.YES) {
             sender.prunedPosition = nextPosition;

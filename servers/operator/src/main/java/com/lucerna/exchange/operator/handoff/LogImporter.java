@@ -21,16 +21,17 @@ import com.lucerna.exchange.protocol.sbe.SourceStatusDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.Network;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Green's side of the links to blue's operators. Every green operator reports on them, which pins blue's log. Green's
  * leader also imports from one of them, preferably a follower, so that blue's leader has no extra work.
  */
 public final class LogImporter implements OperatorLink.Handler {
-    private static final int NO_SOURCE = -1;
     private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long REACH_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -39,13 +40,39 @@ public final class LogImporter implements OperatorLink.Handler {
 
     private static final class Source {
         final OperatorLink connection;
+        final ImportStream stream;
+        /** Whether {@link #stream} is started. Only the present source's stream holds entries. */
+        boolean isRequested;
+
         long verifiedPosition;
         boolean isLeader;
         /** A position that this operator has refused as pruned, or 0. */
         long prunedPosition;
 
-        Source(OperatorLink connection) {
+        Source(OperatorLink connection, ImportStream stream) {
             this.connection = connection;
+            this.stream = stream;
+        }
+
+        void sendRequest() {
+            Link link = connection.getOpenLink();
+            if (link != null) {
+                stream.sendRequest(link);
+            }
+        }
+
+        void grantBytesIfDue() {
+            if (stream.isGrantDue() && stream.tryGrantBytes(Integer.MAX_VALUE)) {
+                sendRequest();
+            }
+        }
+
+        void stopStream() {
+            if (isRequested) {
+                isRequested = false;
+                stream.stopStream();
+                sendRequest();
+            }
         }
 
         boolean canExport(long position) {
@@ -65,10 +92,10 @@ public final class LogImporter implements OperatorLink.Handler {
     private final CandidateReporter reporter;
     private final SnapshotService snapshots;
     private final Source[] sources;
-    private final ImportStream stream;
+    private final SourceRotation<Source> rotation = new SourceRotation<>();
     private final BacklogDownload backlog;
 
-    /** Longer than a round trip, and short enough that one paused blue operator does not cause an abort. */
+    /** Short enough that one paused blue operator does not cause an abort. */
     private final long announcedStallTimeoutNs;
 
     private final FrameWriter writer = new FrameWriter();
@@ -76,7 +103,10 @@ public final class LogImporter implements OperatorLink.Handler {
 
     private final SourceStatusDecoder statusDecoder = new SourceStatusDecoder();
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
-    private int sourceId = NO_SOURCE;
+
+    /** The source that was asked or has answered last. */
+    private @Nullable Source currentSource;
+
     private long lastProgressNs;
     private long lastFullReachNs;
     private long sourceTimeMs;
@@ -105,12 +135,12 @@ public final class LogImporter implements OperatorLink.Handler {
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
         reporter = new CandidateReporter(spec, replica, restorer, appender, snapshots, gateways, clock.nanoTime());
         lastFullReachNs = clock.nanoTime() - REACH_REPORT_DELAY_NS;
-        stream = new ImportStream(appender, spec.settings().importWindowBytes());
         sources = new Source[sourceCluster.operators().size()];
         Arrays.setAll(
                 sources,
                 id -> new Source(
-                        new OperatorLink(sourceCluster.generation(), id, spec.getLinkTimeoutMs(), clock, this)));
+                        new OperatorLink(sourceCluster.generation(), id, spec.getLinkTimeoutMs(), clock, this),
+                        new ImportStream(appender, spec.settings().importWindowBytes())));
         backlog = new BacklogDownload(
                 IntStream.range(0, BacklogDownload.CONNECTION_COUNT)
                         .mapToObj(i -> new RangeConnection(spec, sourceCluster, i % sources.length, appender, clock))
@@ -173,7 +203,7 @@ public final class LogImporter implements OperatorLink.Handler {
         if (isImporting() && !backlog.isActive()) {
             workCount = appendStreamEntries(nowNs);
         } else {
-            stopStream();
+            stopStreams();
             workCount = backlog.isActive() ? backlog.appendEntries(nowNs) : 0;
         }
         boolean isReportDue = reporter.isReportDue(nowNs);
@@ -193,74 +223,91 @@ public final class LogImporter implements OperatorLink.Handler {
     }
 
     private int appendStreamEntries(long nowNs) {
-        if (sourceId == NO_SOURCE || isStalled(nowNs)) {
-            selectSource(nowNs);
+        if (currentSource == null || isStalled(currentSource.stream, nowNs)) {
+            requestFromNextSource(nowNs);
         }
-        int workCount = appender.isReady() ? stream.appendEntries() : 0;
-        if (stream.isContradicted()) {
+        Source source = currentSource;
+        if (source == null) {
+            return 0;
+        }
+        int workCount = appender.isReady() ? source.stream.appendEntries() : 0;
+        if (source.stream.isContradicted()) {
             long position = getNextPosition();
-            stopStream();
+            stopStreams();
             restorer.requestLaterState(position, "the source cluster has replaced entries before position=" + position);
-        } else if (sourceId != NO_SOURCE && stream.isGrantDue() && stream.tryGrantBytes(Integer.MAX_VALUE)) {
-            sendRequest();
+        } else {
+            source.grantBytesIfDue();
         }
         return workCount;
     }
 
-    /** Returns whether the source has sent nothing for a while although a blue operator has more. */
-    private boolean isStalled(long nowNs) {
+    /** Returns whether no source has sent anything for a while although a blue operator has more. */
+    private boolean isStalled(ImportStream stream, long nowNs) {
         boolean isMoreAvailable = false;
+        boolean hasUnrequestedSource = false;
         for (Source source : sources) {
             isMoreAvailable |= source.verifiedPosition >= stream.getNextPosition();
+            hasUnrequestedSource |= !source.isRequested && source.canExport(stream.getNextPosition());
         }
         if (!isMoreAvailable || !stream.isEmpty()) {
             lastProgressNs = nowNs;
         }
-        boolean isUrgent = reporter.isDeciding() && getLagMs() < spec.settings().handoffMaxLagMs() * 10L;
-        return nowNs - lastProgressNs > (isUrgent ? announcedStallTimeoutNs : STALL_TIMEOUT_NS);
+        boolean isUrgent = hasUnrequestedSource
+                && reporter.isDeciding()
+                && getLagMs() < spec.settings().handoffMaxLagMs() * 10L;
+        return nowNs - lastProgressNs
+                > (isUrgent ? announcedStallTimeoutNs : rotation.scaleTimeoutNs(STALL_TIMEOUT_NS));
     }
 
-    private void selectSource(long nowNs) {
-        int stalledId = sourceId;
+    /** Earlier requests stay open, because their replies may only be late. The first source that answers continues alone. */
+    private void requestFromNextSource(long nowNs) {
         long position = getNextPosition();
-        int bestId = NO_SOURCE;
-        int bestRank = 0;
-        boolean isPrunedAnywhere = false;
-        for (int id = 0; id < sources.length; id++) {
-            Source source = sources[id];
-            isPrunedAnywhere |= source.prunedPosition >= position;
-            int rank = 1
-                    + (source.verifiedPosition >= position ? 4 : 0)
-                    + (id == stalledId ? 0 : 2)
-                    + (source.isLeader ? 0 : 1);
-            if (source.canExport(position) && rank > bestRank) {
-                bestId = id;
-                bestRank = rank;
-            }
-        }
         lastProgressNs = nowNs;
-        if (bestId != stalledId) {
-            stopStream();
-            sourceId = bestId;
-            stream.restartStream(position, Long.MAX_VALUE);
-        }
-        if (bestId == NO_SOURCE && isPrunedAnywhere) {
+        currentSource = rotation.selectSource(
+                Arrays.stream(sources)
+                        .filter(source -> source.canExport(position))
+                        .toList(),
+                Comparator.<Source, Boolean>comparing(source -> source.isRequested)
+                        .thenComparing(source -> source.verifiedPosition < position)
+                        .thenComparing(source -> source.isLeader));
+        if (currentSource != null) {
+            currentSource.isRequested = true;
+            currentSource.stream.restartStream(position, Long.MAX_VALUE);
+        } else if (Arrays.stream(sources).anyMatch(source -> source.prunedPosition >= position)) {
             restorer.requestLaterState(position, "the source cluster has pruned position=" + position);
         }
     }
 
-    private void stopStream() {
-        if (sourceId != NO_SOURCE) {
-            stream.stopStream();
-            sendRequest();
-            sourceId = NO_SOURCE;
+    private void stopStreams() {
+        for (Source source : sources) {
+            source.stopStream();
+        }
+        currentSource = null;
+    }
+
+    private void stopStream(Source source) {
+        source.stopStream();
+        if (source.equals(currentSource)) {
+            currentSource = null;
         }
     }
 
-    private void sendRequest() {
-        Link link = sources[sourceId].connection.getOpenLink();
-        if (link != null) {
-            stream.sendRequest(link);
+    private void receiveEntries(Source source, Frame frame, boolean isPruned) {
+        int length = frame.getDataLength(Integer.BYTES);
+        if (length > 0) {
+            for (Source other : sources) {
+                if (!other.equals(source)) {
+                    other.stopStream();
+                }
+            }
+            currentSource = source;
+            source.stream.addEntries(frame.getBuffer(), frame.getDataOffset(Integer.BYTES), length);
+            rotation.recordProgress();
+            lastProgressNs = clock.nanoTime();
+        }
+        if (isPruned) {
+            source.prunedPosition = source.stream.getNextPosition();
+            stopStream(source);
         }
     }
 
@@ -306,14 +353,8 @@ public final class LogImporter implements OperatorLink.Handler {
             }
             case ExportedEntriesDecoder.TEMPLATE_ID -> {
                 ExportedEntriesDecoder entries = frame.decode(entriesDecoder);
-                if (operatorId == sourceId && entries.streamId() == stream.getStreamId()) {
-                    int length = frame.getDataLength(Integer.BYTES);
-                    stream.addEntries(frame.getBuffer(), frame.getDataOffset(Integer.BYTES), length);
-                    lastProgressNs = clock.nanoTime();
-                    if (entries.isPruned() == Flag.YES) {
-                        source.prunedPosition = stream.getNextPosition();
-                        stopStream();
-                    }
+                if (source.isRequested && entries.streamId() == source.stream.getStreamId()) {
+                    receiveEntries(source, frame, entries.isPruned() == Flag.YES);
                 }
             }
             default -> throw frame.createUnexpectedError();
@@ -323,8 +364,6 @@ public final class LogImporter implements OperatorLink.Handler {
     @Override
     public void onClosed(int operatorId) {
         sources[operatorId].verifiedPosition = 0;
-        if (operatorId == sourceId) {
-            stopStream();
-        }
+        stopStream(sources[operatorId]);
     }
 }

@@ -203,6 +203,21 @@ class SnapshotRestoreTest {
     }
 
     @Test
+    void acceptsAChunkThatArrivesAfterItWasRequestedFromAnotherPeer() {
+        cluster.completeEpoch(1);
+        damageChunk(node, 1, 0);
+        nodes.get(1).isPaused = true;
+        nodes.get(2).isPaused = true;
+        var restore = node.agent.restoreSnapshot(ANY_SNAPSHOT);
+        cluster.runFor(300);
+        // Only the peer that was asked first answers, and only the request that it has received by now.
+        nodes.get(1).agent.doWork();
+        nodes.get(1).agent.doWork();
+        cluster.runFor(500);
+        assertThat(restore).isDone();
+    }
+
+    @Test
     void fallsBackToAnOlderSnapshotWhenNoPeerCanRepair() {
         cluster.completeEpoch(1);
         cluster.completeEpoch(2);

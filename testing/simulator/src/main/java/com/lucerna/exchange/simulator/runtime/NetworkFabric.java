@@ -27,6 +27,7 @@ public final class NetworkFabric {
     private final List<Listener> listeners = new ArrayList<>();
     private final List<SimulatedLink> links = new ArrayList<>();
     private final Map<Route, Integer> blockCounts = new HashMap<>();
+    private final Map<Route, Long> extraDelaysNs = new HashMap<>();
     private final List<FrameObserver> observers = new ArrayList<>();
     private long latencyNs = 50_000;
 
@@ -55,6 +56,18 @@ public final class NetworkFabric {
         var route = new Route(source, target);
         blockCounts.merge(route, 1, Integer::sum);
         return () -> blockCounts.computeIfPresent(route, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Adds {@code delayMs} to each segment between the two hosts, in both directions, for the rest of the run. */
+    public void delayRoutes(Host first, Host second, long delayMs) {
+        extraDelaysNs.put(new Route(first, second), delayMs * Scheduler.NANOS_PER_MILLI);
+        extraDelaysNs.put(new Route(second, first), delayMs * Scheduler.NANOS_PER_MILLI);
+    }
+
+    long getExtraDelayNs(Host source, @Nullable Host target) {
+        return extraDelaysNs.isEmpty() || target == null
+                ? 0
+                : extraDelaysNs.getOrDefault(new Route(source, target), 0L);
     }
 
     /** Resets the connections of {@code host} to the peers that {@code isSelected}, losing the frames in flight. */

@@ -166,7 +166,8 @@ final class SimulatedLink implements Link {
     }
 
     private void transmit(List<byte[]> frames, boolean isFinal) {
-        var segment = new Segment(frames, isFinal, fabric.drawArrivalNs(), scheduler.getNowMs());
+        long arrivalNs = fabric.drawArrivalNs() + fabric.getExtraDelayNs(getLocalHost(), getRemoteHost());
+        var segment = new Segment(frames, isFinal, arrivalNs, scheduler.getNowMs());
         inFlight.add(segment);
         if (inFlight.size() == 1) {
             scheduler.scheduleAtNs(segment.arrivalNs(), this::passInterface);

@@ -109,16 +109,20 @@ final class ChunkFetcher {
         lastReplyTimesNs.put(peer, clock.nanoTime());
         stalledPeers.remove(peer);
         Slot slot = slots.get(frame.chunkIndex());
-        if (frame.epoch() != manifest.getEpoch() || slot == null || !peer.equals(slot.requestedPeer)) {
+        if (frame.epoch() != manifest.getEpoch() || slot == null || slot.isVerified) {
             return;
         }
-        slot.requestedPeer = null;
+        // A late reply counts too: on a long round trip, every request has moved to another peer before its reply
+        // arrives.
         ChunkDescriptor chunk = manifest.chunks().get(frame.chunkIndex());
         if (length == chunk.length()) {
             slot.buffer.putBytes(0, buffer, offset, length);
             slot.isVerified = chunk.verifyChunk(slot.buffer);
         }
-        if (!slot.isVerified) {
+        if (slot.isVerified) {
+            slot.requestedPeer = null;
+        } else if (peer.equals(slot.requestedPeer)) {
+            slot.requestedPeer = null;
             LOGGER.warn("peer={} has no valid chunkIndex={} of epoch={}", peer, frame.chunkIndex(), frame.epoch());
             slot.failedPeers.add(peer);
         }

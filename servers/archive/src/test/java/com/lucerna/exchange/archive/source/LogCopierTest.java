@@ -1,0 +1,205 @@
+package com.lucerna.exchange.archive.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.archive.ArchiveSettings;
+import com.lucerna.exchange.archive.log.ArchivedLog;
+import com.lucerna.exchange.archive.log.LogWriter;
+import com.lucerna.exchange.archive.log.TestEntries;
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.operator.link.DataFrameBuilder;
+import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.Frame;
+import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
+import com.lucerna.exchange.transport.Network;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two clusters of three mock operators, of which operator 0 leads. Only one operator answers export requests. */
+class LogCopierTest {
+    private static final long ARCHIVED_POSITION = 10;
+    private static final long LAST_POSITION = 20;
+
+    @TempDir
+    Path directory;
+
+    private record Event(long dueMs, Runnable action) {}
+
+    private final List<Event> events = new ArrayList<>();
+    private long nowMs;
+    private int exportingPort;
+    private long replyDelayMs;
+
+    @ParameterizedTest(name = "generation={0} operatorId={1} replyDelayMs={2}")
+    @CsvSource({"2, 2, 0", "2, 0, 0", "1, 0, 0", "2, 1, 3000"})
+    void findsTheOnlyOperatorThatExports(int generation, int operatorId, long delayMs) throws IOException {
+        exportingPort = getPeerPort(generation, operatorId);
+        replyDelayMs = delayMs;
+        var log = new ArchivedLog(Files.createDirectory(directory.resolve("log")));
+        try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, ARCHIVED_POSITION);
+            writer.startSync();
+            var copier = new LogCopier(
+                    log,
+                    writer,
+                    createClusterFinder(),
+                    new MockNetwork(),
+                    () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
+                    ArchiveSettings.DEFAULTS,
+                    () -> {});
+            for (; nowMs < 60_000 && log.getLastPosition() < LAST_POSITION; nowMs += 10) {
+                copier.doWork();
+            }
+        }
+        assertThat(log.getLastPosition()).isEqualTo(LAST_POSITION);
+    }
+
+    private static int getPeerPort(int generation, int operatorId) {
+        return 100 * generation + operatorId;
+    }
+
+    private ClusterFinder createClusterFinder() {
+        String key = "00".repeat(32);
+        var deployment = new Deployment(
+                directory,
+                new ExchangeConfig(
+                        1,
+                        "test",
+                        key,
+                        60_000,
+                        new ExchangeConfig.RegistryConfig("127.0.0.1", 1, 2, false),
+                        List.of(new ExchangeConfig.GatewayConfig("127.0.0.1", 3, 4, 5, 1))));
+        for (int generation : List.of(1, 2)) {
+            List<ClusterConfig.OperatorConfig> operators = IntStream.range(0, 3)
+                    .mapToObj(id -> new ClusterConfig.OperatorConfig(
+                            "127.0.0.1", getPeerPort(generation, id), 6, 7, 8, 9, ("0" + id).repeat(32)))
+                    .toList();
+            deployment.saveCluster(new ClusterConfig(1, generation, generation - 1, 1, 100, operators));
+        }
+        var finder = new ClusterFinder(deployment, createProxy(Registry.class, (_, _, _) -> {
+            throw new RegistryUnavailableException("the test has no registry");
+        }));
+        finder.refreshClusters();
+        return finder;
+    }
+
+    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    private final class MockNetwork implements Network {
+        @Override
+        public void listen(InetSocketAddress address, LinkKind kind, LinkListener listener) {
+            throw new UnsupportedOperationException("an archive does not listen on this network");
+        }
+
+        @Override
+        public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
+            var operator = new MockOperator(address.getPort(), listener);
+            events.add(new Event(nowMs, () -> {
+                listener.onOpen(operator.archiveEnd);
+                operator.sendStatus();
+            }));
+            return operator.archiveEnd;
+        }
+
+        @Override
+        public int poll() {
+            List<Event> dueEvents =
+                    events.stream().filter(event -> event.dueMs() <= nowMs).toList();
+            events.removeAll(dueEvents);
+            dueEvents.forEach(event -> event.action().run());
+            return dueEvents.size();
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final class MockOperator {
+        final int port;
+        final Link archiveEnd;
+        final Link operatorEnd;
+
+        MockOperator(int port, LinkListener listener) {
+            this.port = port;
+            archiveEnd = createProxy(Link.class, (proxy, method, arguments) -> switch (method.getName()) {
+                case "getPeer" -> new PeerIdentity(PeerIdentity.Role.OPERATOR, port / 100, port % 100);
+                case "equals" -> System.identityHashCode(proxy) == System.identityHashCode(arguments[0]);
+                case "send" -> scheduleReply(copyFrame(arguments));
+                default -> null;
+            });
+            operatorEnd = createProxy(Link.class, (_, method, arguments) -> {
+                if (method.getName().equals("send")) {
+                    DirectBuffer frame = copyFrame(arguments);
+                    listener.onFrame(archiveEnd, frame, 0, frame.capacity());
+                }
+                return null;
+            });
+        }
+
+        private static DirectBuffer copyFrame(Object[] arguments) {
+            byte[] bytes = new byte[(int) arguments[2]];
+            ((DirectBuffer) arguments[0]).getBytes((int) arguments[1], bytes);
+            return new UnsafeBuffer(bytes);
+        }
+
+        void sendStatus() {
+            long position = port / 100 == 1 && exportingPort / 100 == 2 ? ARCHIVED_POSITION + 1 : LAST_POSITION;
+            var writer = new FrameWriter();
+            writer.send(
+                    operatorEnd,
+                    writer.begin(new SourceStatusEncoder())
+                            .verifiedPosition(position)
+                            .verifiedTimeMs(position)
+                            .isLeader(FrameWriter.toFlag(port % 100 == 0)));
+            events.add(new Event(nowMs + 100, this::sendStatus));
+        }
+
+        private boolean scheduleReply(DirectBuffer buffer) {
+            Frame frame = new Frame().wrap(buffer, 0, buffer.capacity());
+            if (port != exportingPort || frame.getTemplateId() != ExportRequestDecoder.TEMPLATE_ID) {
+                return false;
+            }
+            ExportRequestDecoder request = frame.decode(new ExportRequestDecoder());
+            return request.fromPosition() > 0
+                    && events.add(new Event(nowMs + replyDelayMs, () -> sendEntries(request)));
+        }
+
+        private void sendEntries(ExportRequestDecoder request) {
+            var frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
+            frame.getEncoder().streamId(request.streamId()).isPruned(Flag.NO);
+            for (long position = request.fromPosition(); position <= LAST_POSITION; position++) {
+                LogEntry entry = TestEntries.createEntry(position, 1);
+                frame.appendInt(entry.getLength());
+                frame.appendBytes(entry.getBuffer(), entry.getOffset(), entry.getLength());
+            }
+            frame.sendFrame(operatorEnd);
+        }
+    }
+}
