@@ -1,6 +1,7 @@
 package com.lucerna.exchange.telemetry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -103,6 +104,21 @@ class TelemetryServerTest {
             assertThat(socket.getInputStream().readAllBytes()).isEmpty();
         }
         assertThat(fetch("/unknown").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void closesAConnectionThatDoesNotReadTheRepliesToItsExpectations() throws Exception {
+        byte[] requests = "POST / HTTP/1.1\r\nExpect: x\r\n\r\n".repeat(2_000).getBytes(StandardCharsets.US_ASCII);
+        try (Socket socket = connectFrom("127.0.0.1")) {
+            // The kernel's buffers hold a few MiB in each direction.
+            assertThatThrownBy(() -> {
+                        for (int sentBytes = 0; sentBytes < 24 << 20; sentBytes += requests.length) {
+                            socket.getOutputStream().write(requests);
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+        }
+        assertThat(fetch("/status").statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -21,6 +21,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** Serves the console's page and its data on loopback. It changes nothing, and the page loads nothing from elsewhere. */
 public final class ConsoleServer implements AutoCloseable {
     private static final int THREAD_COUNT = 3;
+
+    /** A client that stops writing its request or reading its response holds a thread for at most this long. */
+    private static final int CLIENT_TIMEOUT_S = 10;
+
     private static final Map<String, String> CONTENT_TYPES = Map.of(
             "index.html",
             "text/html",
@@ -43,6 +47,8 @@ public final class ConsoleServer implements AutoCloseable {
 
     /** Starts serving; {@code port} 0 picks a free one. */
     public ConsoleServer(LocalCluster cluster, int port) {
+        System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(CLIENT_TIMEOUT_S));
+        System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(CLIENT_TIMEOUT_S));
         try {
             server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
         } catch (IOException exception) {

@@ -5,13 +5,17 @@ import com.lucerna.exchange.transport.fairness.SourceQuota;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
-/** Binds Netty servers whose connections are shared fairly between their source addresses. */
+/** Binds Netty servers whose connections are shared fairly between their source addresses, and have bounded output. */
 public final class ServerChannels {
     private ServerChannels() {}
 
@@ -27,6 +31,7 @@ public final class ServerChannels {
             InetSocketAddress address,
             SourceQuota<Channel> quota,
             BiConsumer<Channel, Object> initializer) {
+        var portQueuedBytes = new AtomicLong();
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
@@ -38,6 +43,7 @@ public final class ServerChannels {
                         admitChannel(quota, source, channel);
                         if (channel.isOpen()) {
                             initializer.accept(channel, source);
+                            limitOutput(channel.pipeline(), new OutputLimiter(portQueuedBytes));
                         }
                     }
                 })
@@ -48,6 +54,16 @@ public final class ServerChannels {
                     "cannot listen on " + portName + " address=" + address + ": " + binding.cause(), binding.cause());
         }
         return binding.channel();
+    }
+
+    /** The limiter precedes encryption, where each message is still a write of its own. */
+    private static void limitOutput(ChannelPipeline pipeline, OutputLimiter limiter) {
+        ChannelHandlerContext tls = pipeline.context(SslHandler.class);
+        if (tls == null) {
+            pipeline.addFirst(limiter);
+        } else {
+            pipeline.addAfter(tls.name(), null, limiter);
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
