@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.call;
 
 import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -11,30 +12,46 @@ import tools.jackson.databind.JsonNode;
 /**
  * The named text values of one call, from a query string, a form or a JSON object.
  *
+ * @param nonTextNames the parameters whose JSON value is neither a string nor a number; only a choice accepts them
  * @param requestId the JSON of a WebSocket request's {@code id}, and otherwise empty
  */
-public record Parameters(Map<String, String> values, String requestId) {
+public record Parameters(Map<String, String> values, Set<String> nonTextNames, String requestId) {
     private static final Set<String> COMMON_NAMES =
             Set.of("timestamp", "recvWindow", "signature", "apiKey", "returnRateLimits");
 
     public Parameters(Map<String, String> values) {
-        this(values, "");
+        this(values, Set.of(), "");
     }
 
     public static Parameters fromJson(JsonNode object) {
+        return fromJson(object, "");
+    }
+
+    /** A property whose value is {@code null} is absent. */
+    public static Parameters fromJson(JsonNode object, String requestId) {
         Map<String, String> values = new TreeMap<>();
+        Set<String> nonTextNames = new HashSet<>();
         for (var property : object.properties()) {
             JsonNode value = property.getValue();
-            values.put(property.getKey(), value.isString() ? value.stringValue() : value.toString());
+            if (!value.isNull()) {
+                values.put(property.getKey(), value.isString() ? value.stringValue() : value.toString());
+            }
+            if (value.isBoolean() || value.isContainer()) {
+                nonTextNames.add(property.getKey());
+            }
         }
-        return new Parameters(values);
+        return new Parameters(values, nonTextNames, requestId);
     }
 
     public boolean has(String name) {
-        return !getText(name, "").isEmpty();
+        return !values.getOrDefault(name, "").isEmpty();
     }
 
     public String getText(String name, String defaultValue) {
+        if (nonTextNames.contains(name)) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER, name + "=" + values.get(name) + " is not a string or a number.");
+        }
         return values.getOrDefault(name, defaultValue);
     }
 
@@ -64,7 +81,7 @@ public record Parameters(Map<String, String> values, String requestId) {
 
     /** Returns the value that {@code choices} has for the parameter, or for {@code defaultText} if it is absent. */
     public <T> T getChoice(String name, String defaultText, Map<String, T> choices) {
-        String text = has(name) || defaultText.isEmpty() ? getText(name) : defaultText;
+        String text = has(name) ? values.getOrDefault(name, "") : defaultText.isEmpty() ? getText(name) : defaultText;
         T choice = choices.get(text.toUpperCase(Locale.ROOT));
         if (choice == null) {
             throw new ApiException(

@@ -140,7 +140,10 @@ public final class OrderEndpoints {
                 .valueStream()
                 .map(id -> completedFuture(id)
                         .thenCompose(_ -> cancelOrder(
-                                account, new Parameters(Map.of("symbol", symbol, idName, id.asString("")))))));
+                                account,
+                                Parameters.fromJson(Json.createObject()
+                                        .put("symbol", symbol)
+                                        .set(idName, id))))));
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Parameters parameters) {

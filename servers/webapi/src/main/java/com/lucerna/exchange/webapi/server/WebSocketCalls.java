@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Translates a WebSocket request into the REST call that it stands for. */
@@ -33,23 +35,31 @@ final class WebSocketCalls {
 
     private WebSocketCalls() {}
 
-    /** The signature covers the parameters sorted by name. Some clients percent-encode the values, and some do not. */
+    /** The signature covers the parameters sorted by name. Some clients sign a null value, and some leave it out. */
     static ApiCall parseCall(String requestId, String method, JsonNode params) {
-        var parameters = new Parameters(Parameters.fromJson(params).values(), requestId);
+        var parameters = Parameters.fromJson(params, requestId);
+        List<String> signedTexts = listSignedTexts(parameters.values());
+        if (parameters.values().size() < params.properties().size()) {
+            Map<String, String> valuesWithNulls = new TreeMap<>(parameters.values());
+            params.propertyNames().forEach(name -> valuesWithNulls.putIfAbsent(name, "null"));
+            signedTexts = Stream.concat(signedTexts.stream(), listSignedTexts(valuesWithNulls).stream())
+                    .toList();
+        }
+        return new ApiCall(ROUTES.getOrDefault(method, ""), parameters, parameters.getText("apiKey", ""), signedTexts);
+    }
+
+    /** Some clients percent-encode the values, and some do not. */
+    private static List<String> listSignedTexts(Map<String, String> sortedValues) {
         var plainText = new StringJoiner("&");
         var encodedText = new StringJoiner("&");
-        parameters.values().forEach((name, value) -> {
+        sortedValues.forEach((name, value) -> {
             if (!name.equals("signature")) {
                 plainText.add(name + "=" + value);
                 encodedText.add(name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8));
             }
         });
-        return new ApiCall(
-                ROUTES.getOrDefault(method, ""),
-                parameters,
-                parameters.getText("apiKey", ""),
-                plainText.length() == encodedText.length()
-                        ? List.of(plainText.toString())
-                        : List.of(plainText.toString(), encodedText.toString()));
+        return plainText.length() == encodedText.length()
+                ? List.of(plainText.toString())
+                : List.of(plainText.toString(), encodedText.toString());
     }
 }
