@@ -25,6 +25,7 @@ public final class Caller {
     private final Policy policy;
     private final Channel channel;
     private final Authenticator authenticator;
+    private final InputGate input;
     private Object source;
     private boolean hasKey;
 
@@ -41,8 +42,13 @@ public final class Caller {
         this.policy = policy;
         this.channel = channel;
         authenticator = new Authenticator(policy.masterSecrets(), policy.clock());
+        input = new InputGate(channel);
         this.source = source;
         limitOutput(MAX_ANONYMOUS_QUEUED_BYTES);
+    }
+
+    public InputGate getInput() {
+        return input;
     }
 
     public long getHistoryId() {
@@ -79,9 +85,8 @@ public final class Caller {
     public void chargeAnonymousCall(int weight) {
         if (!policy.anonymousCalls().tryAcquire(source, weight)) {
             if (!hasKey && channel.config().isAutoRead()) {
-                channel.config().setAutoRead(false);
-                channel.eventLoop()
-                        .schedule(() -> channel.config().setAutoRead(true), READ_PAUSE_MS, TimeUnit.MILLISECONDS);
+                input.pauseInput();
+                channel.eventLoop().schedule(input::resumeInput, READ_PAUSE_MS, TimeUnit.MILLISECONDS);
             }
             throw new ApiException(
                     ApiException.TOO_MANY_REQUESTS,

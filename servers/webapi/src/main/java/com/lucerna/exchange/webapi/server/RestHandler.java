@@ -17,7 +17,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpContentException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,33 +33,49 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private final WebApi api;
     private final Caller caller;
+    private final PendingCalls pendingCalls;
     private CompletableFuture<?> lastResponse = CompletableFuture.completedFuture(true);
-    private int pendingCount;
+
+    /** Whether a request has ended the connection. Later ones would get no response, so they must not execute. */
+    private boolean isClosing;
 
     RestHandler(WebApi api, Caller caller) {
         this.api = api;
         this.caller = caller;
+        pendingCalls = new PendingCalls(caller.getInput(), MAX_PIPELINED_REQUESTS);
+    }
+
+    /** Returns a future that completes, on the connection's thread, once every request so far has its response. */
+    CompletableFuture<?> getLastResponse() {
+        return lastResponse;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        if (++pendingCount > MAX_PIPELINED_REQUESTS || !context.channel().isWritable()) {
+        if (!pendingCalls.tryAddCall() || !context.channel().isWritable()) {
             context.close();
             return;
         }
-        boolean isWellFormed = request.decoderResult().isSuccess();
+        if (isClosing) {
+            return;
+        }
+        boolean isOversized = request.decoderResult().cause() instanceof TooLongHttpContentException;
+        boolean isKeepAlive = HttpUtil.isKeepAlive(request)
+                && (isOversized || request.decoderResult().isSuccess());
+        isClosing = !isKeepAlive;
         CompletableFuture<byte[]> reply = caller.startCall(() -> api.handleCall(parseCall(request), caller));
         lastResponse = lastResponse
                 .thenCompose(_ -> reply)
                 .handleAsync(
                         (body, failure) -> {
-                            pendingCount--;
-                            return sendResponse(
-                                    context,
-                                    failure == null
-                                            ? createResponse(HttpResponseStatus.OK.code(), body)
-                                            : createErrorResponse(ApiException.fromFailure(failure)),
-                                    isWellFormed);
+                            pendingCalls.removeCall();
+                            FullHttpResponse response = failure == null
+                                    ? createResponse(HttpResponseStatus.OK.code(), body)
+                                    : createErrorResponse(ApiException.fromFailure(failure));
+                            if (isOversized) {
+                                response.setStatus(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE);
+                            }
+                            return sendResponse(context, response, isKeepAlive);
                         },
                         context.executor());
     }
@@ -86,8 +104,15 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .semicolonIsNormalChar(true)
                     .build(form)
                     .parameters()
-                    .forEach((name, list) -> values.put(name, list.getFirst()));
+                    .forEach((name, list) -> values.put(name, getOnlyValue(name, list)));
         }
+    }
+
+    private static String getOnlyValue(String name, List<String> values) {
+        if (Collections.frequency(values, values.getFirst()) < values.size()) {
+            throw new ApiException(ApiException.BAD_PARAMETER, "The parameter " + name + " has more than one value.");
+        }
+        return values.getFirst();
     }
 
     /** Removes the first {@code signature} parameter, with the separator before it. */

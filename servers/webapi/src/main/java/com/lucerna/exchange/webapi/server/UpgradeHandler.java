@@ -18,9 +18,11 @@ import io.netty.util.ReferenceCountUtil;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
 final class UpgradeHandler extends ChannelInboundHandlerAdapter {
     private final EventLoopGroup streamLoops;
+    private final RestHandler restHandler;
     private boolean isMoving;
 
-    UpgradeHandler(EventLoopGroup streamLoops) {
+    UpgradeHandler(EventLoopGroup streamLoops, RestHandler restHandler) {
+        this.restHandler = restHandler;
         this.streamLoops = streamLoops;
     }
 
@@ -33,10 +35,18 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         } else if (!(message instanceof FullHttpRequest request
                 && request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true))) {
             context.fireChannelRead(message);
+        } else {
+            isMoving = true;
+            restHandler.getLastResponse().thenRun(() -> selectThread(context, request));
+        }
+    }
+
+    private void selectThread(ChannelHandlerContext context, FullHttpRequest request) {
+        if (!context.channel().isOpen()) {
+            request.release();
         } else if (StreamUrl.isForCalls(request.uri())) {
             upgradeConnection(context, request);
         } else {
-            isMoving = true;
             context.channel().deregister().addListener(_ -> moveConnection(context, request));
         }
     }

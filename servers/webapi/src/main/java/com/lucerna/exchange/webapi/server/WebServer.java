@@ -8,7 +8,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -56,19 +55,25 @@ public final class WebServer implements AutoCloseable {
     }
 
     private void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
+        var restHandler = new RestHandler(api, caller);
         channel.pipeline()
                 .addLast(
+                        caller.getInput(),
                         tls.newHandler(channel.alloc()),
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-                        new HttpServerCodec(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+                        // PendingCalls bounds the pipelined requests. At its own limit the codec would drop their
+                        // responses.
+                        new HttpServerCodec(
+                                new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES),
+                                Integer.MAX_VALUE),
                         new HttpServerKeepAliveHandler(),
                         new HistoryHeaderWriter(caller.getHistoryId()),
-                        new HttpObjectAggregator(MAX_REQUEST_BYTES),
+                        new RequestAggregator(restHandler),
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
-                        new UpgradeHandler(streamLoops),
-                        new RestHandler(api, caller),
+                        new UpgradeHandler(streamLoops, restHandler),
+                        restHandler,
                         new WebSocketHandler(api, caller, channel));
     }
 

@@ -29,12 +29,13 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final Caller caller;
     private final WebSocketOutput output;
     private final ConnectionStreams streams;
+    private final PendingCalls pendingCalls;
     private boolean isUpgraded;
-    private int pendingCount;
 
     WebSocketHandler(WebApi api, Caller caller, Channel channel) {
         this.api = api;
         this.caller = caller;
+        pendingCalls = new PendingCalls(caller.getInput(), MAX_PENDING_CALLS);
         output = new WebSocketOutput(channel);
         streams = new ConnectionStreams(api, caller, output);
     }
@@ -74,7 +75,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
             output.close("only text frames are supported");
             return;
         }
-        if (++pendingCount > MAX_PENDING_CALLS) {
+        if (!pendingCalls.tryAddCall()) {
             output.close("more than " + MAX_PENDING_CALLS + " calls are pending");
             return;
         }
@@ -86,7 +87,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
                 })
                 .whenCompleteAsync(
                         (result, failure) -> {
-                            pendingCount--;
+                            pendingCalls.removeCall();
                             if (failure == null) {
                                 output.sendText(REPLY_START, id[0], RESULT_START, result, REPLY_END);
                             } else {

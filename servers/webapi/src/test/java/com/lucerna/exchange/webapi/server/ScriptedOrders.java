@@ -1,0 +1,151 @@
+package com.lucerna.exchange.webapi.server;
+
+import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
+
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.agrona.DirectBuffer;
+
+/** One account's buy orders of one lot, which never trade. Order ids count from 1. */
+final class ScriptedOrders {
+    static final class Order {
+        long orderId;
+        int marketId;
+        String clientOrderId;
+        long priceTicks;
+        long triggerPriceTicks;
+        OrderStatus status;
+    }
+
+    /** Each command that took effect, as its verb and the order's client order id. */
+    final List<String> effects = new CopyOnWriteArrayList<>();
+
+    private final List<Order> orders = new CopyOnWriteArrayList<>();
+
+    /** Adds an open order, as a request through another gateway does. */
+    Order addOrder(int marketId, String clientOrderId, long priceTicks, long triggerPriceTicks) {
+        var order = new Order();
+        order.orderId = orders.size() + 1L;
+        order.marketId = marketId;
+        order.clientOrderId = clientOrderId;
+        order.priceTicks = priceTicks;
+        order.triggerPriceTicks = triggerPriceTicks;
+        order.status = triggerPriceTicks == 0 ? OrderStatus.OPEN : OrderStatus.UNTRIGGERED;
+        orders.add(order);
+        return order;
+    }
+
+    void executeCommand(DirectBuffer frame, int offset, ResultEncoder result) {
+        result.code(ResultCode.OK)
+                .status(OrderStatus.NONE)
+                .orderId(0)
+                .filledLots(0)
+                .value(0)
+                .timeMs(1);
+        switch (Messages.getTemplateId(frame, offset)) {
+            case PlaceOrderDecoder.TEMPLATE_ID -> {
+                var place = wrapDecoder(new PlaceOrderDecoder(), frame, offset);
+                placeOrder(place.marketId(), place.clientOrderId(), place.priceTicks(), 0, result);
+            }
+            case PlaceConditionalOrderDecoder.TEMPLATE_ID -> {
+                var place = wrapDecoder(new PlaceConditionalOrderDecoder(), frame, offset);
+                placeOrder(
+                        place.marketId(), place.clientOrderId(), place.priceTicks(), place.triggerPriceTicks(), result);
+            }
+            case CancelOrderDecoder.TEMPLATE_ID -> {
+                var cancel = wrapDecoder(new CancelOrderDecoder(), frame, offset);
+                changeOrder(cancel.orderId(), cancel.clientOrderId(), "cancel", OrderStatus.CANCELLED, result);
+            }
+            case AmendOrderDecoder.TEMPLATE_ID -> {
+                var amend = wrapDecoder(new AmendOrderDecoder(), frame, offset);
+                changeOrder(amend.orderId(), amend.clientOrderId(), "amend", OrderStatus.OPEN, result);
+            }
+            default -> effects.add("cancel all");
+        }
+    }
+
+    private void placeOrder(
+            int marketId, String clientOrderId, long priceTicks, long triggerPriceTicks, ResultEncoder result) {
+        Optional<Order> known = findOrder(0, clientOrderId);
+        if (known.isPresent()) {
+            describeOrder(known.get(), result.code(ResultCode.DUPLICATE_CLIENT_ORDER_ID));
+        } else {
+            effects.add("place " + clientOrderId);
+            describeOrder(addOrder(marketId, clientOrderId, priceTicks, triggerPriceTicks), result);
+        }
+    }
+
+    private void changeOrder(
+            long orderId, String clientOrderId, String verb, OrderStatus status, ResultEncoder result) {
+        Optional<Order> open = findOrder(orderId, clientOrderId).filter(order -> order.status != OrderStatus.CANCELLED);
+        if (open.isEmpty()) {
+            result.code(ResultCode.ORDER_NOT_OPEN);
+            return;
+        }
+        effects.add(verb + " " + open.get().clientOrderId);
+        open.get().status = status;
+        describeOrder(open.get(), result);
+    }
+
+    private static void describeOrder(Order order, ResultEncoder result) {
+        result.orderId(order.orderId).status(order.status).remainingLots(order.status == OrderStatus.CANCELLED ? 0 : 1);
+    }
+
+    private Optional<Order> findOrder(long orderId, String clientOrderId) {
+        return orders.stream()
+                .filter(order -> orderId == 0 ? order.clientOrderId.equals(clientOrderId) : order.orderId == orderId)
+                .findFirst();
+    }
+
+    OrdersReplyEncoder answerQuery(DirectBuffer frame, int offset, MessageWriter writer) {
+        List<Order> selected = orders.stream()
+                .filter(order -> order.status != OrderStatus.CANCELLED)
+                .toList();
+        if (Messages.getTemplateId(frame, offset) == OrderQueryDecoder.TEMPLATE_ID) {
+            var query = wrapDecoder(new OrderQueryDecoder(), frame, offset);
+            selected =
+                    findOrder(query.orderId(), query.clientOrderId()).stream().toList();
+        }
+        OrdersReplyEncoder reply = writer.begin(new OrdersReplyEncoder());
+        OrdersReplyEncoder.OrdersEncoder rows = reply.ordersCount(selected.size());
+        for (Order order : selected) {
+            rows.next().flags().clear();
+            rows.orderId(order.orderId)
+                    .marketId(order.marketId)
+                    .side(Side.BUY)
+                    .timeInForce(TimeInForce.GTC)
+                    .status(order.status)
+                    .priceTicks(order.priceTicks)
+                    .quantityLots(1)
+                    .filledLots(0)
+                    .filledNotional(0)
+                    .triggerPriceTicks(order.triggerPriceTicks)
+                    .expireTimeMs(0)
+                    .requestedLots(0)
+                    .reason(order.status == OrderStatus.CANCELLED ? OrderReason.CANCEL_REQUESTED : OrderReason.PLACED)
+                    .selfTrade(SelfTradeMode.CANCEL_MAKER)
+                    .triggerKind(order.triggerPriceTicks == 0 ? TriggerKind.NONE : TriggerKind.MARK_AT_OR_ABOVE)
+                    .hasTriggered(Flag.NO)
+                    .clientOrderId(order.clientOrderId);
+        }
+        return reply.putCursor(new byte[0], 0, 0);
+    }
+}

@@ -1,0 +1,144 @@
+package com.lucerna.exchange.webapi.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.transport.EpollNetwork;
+import com.lucerna.exchange.transport.PeerIdentity;
+import com.lucerna.exchange.transport.PemCertificate;
+import com.lucerna.exchange.transport.TlsCredentials;
+import com.lucerna.exchange.transport.certificate.CertificateAuthority;
+import com.lucerna.exchange.transport.local.InProcessNetwork;
+import com.lucerna.exchange.transport.netty.EventLoops;
+import com.lucerna.exchange.webapi.account.AccountSessions;
+import com.lucerna.exchange.webapi.account.UserStream;
+import com.lucerna.exchange.webapi.account.WebAccount;
+import com.lucerna.exchange.webapi.market.ExchangeInfo;
+import com.lucerna.exchange.webapi.market.MarketCatalog;
+import com.lucerna.exchange.webapi.market.PublicData;
+import com.lucerna.exchange.webapi.session.SessionExecutor;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.EpochClock;
+
+/** A web port in front of a {@link ScriptedShard}. Its clock advances only when a test sets it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed poll shows as a missing reply.
+final class WebFixture implements AutoCloseable {
+    static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
+    private static final byte[] MASTER_SECRET = new byte[32];
+    static final ApiKey KEY = ApiKey.derive(MASTER_SECRET, 7);
+
+    /** The terms of a buy order that {@link ScriptedOrders} can hold, up to its client order id. */
+    static final String ORDER = "symbol=M1&side=BUY&type=LIMIT&quantity=1&price=5&newClientOrderId=";
+
+    private final ScheduledExecutorService shardThread = Executors.newSingleThreadScheduledExecutor();
+    final ScriptedShard shard = new ScriptedShard(shardThread);
+    final WebServer server;
+    volatile long nowMs = 1_800_000_000_000L;
+
+    private final EventLoopGroup loops = EventLoops.createLoops("web-test", 1);
+    private final List<AutoCloseable> resources = new ArrayList<>();
+
+    WebFixture() {
+        this(new WebSettings(true, "USDT", 1, 1, 1_000, 1_000, 100, 1 << 20));
+    }
+
+    WebFixture(WebSettings settings) {
+        var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+        PemCertificate identity =
+                AUTHORITY.issueCertificate(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0), List.of("127.0.0.1"));
+        var network = new InProcessNetwork(
+                new EpollNetwork(new TlsCredentials(AUTHORITY.root().certificate(), identity)), () -> {});
+        network.listenInProcess(shard);
+        shardThread.scheduleWithFixedDelay(network::poll, 0, 1, TimeUnit.MILLISECONDS);
+        resources.add(network);
+        resources.add(shardThread);
+        EpochClock clock = () -> nowMs;
+        var observerOptions =
+                SessionOptions.createDefault(List.of(address), ApiKey.derive(MASTER_SECRET, Limits.OBSERVER_KEY_ID));
+        var publicData = new SessionExecutor<>(
+                loops.next(),
+                network::createClientNetwork,
+                group -> new PublicData(group, observerOptions, settings.maxStreams()));
+        var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, group -> {
+            var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
+            return new AccountSessions(
+                    catalog,
+                    key -> new WebAccount(
+                            group,
+                            SessionOptions.createDefault(List.of(address), key),
+                            new UserStream(catalog, "USDT", clock)),
+                    clock,
+                    1);
+        });
+        try {
+            server = new WebServer(
+                    loops,
+                    address,
+                    SslContextBuilder.forServer(
+                                    new ByteArrayInputStream(
+                                            identity.certificate().getBytes(US_ASCII)),
+                                    new ByteArrayInputStream(
+                                            identity.privateKey().getBytes(US_ASCII)))
+                            .build(),
+                    settings.createPolicy(List.of(MASTER_SECRET), /* historyId= */ 0, clock),
+                    new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), clock));
+        } catch (IOException exception) {
+            throw new IllegalStateException(exception);
+        }
+        resources.add(server);
+    }
+
+    TestConnection connect() throws Exception {
+        var connection = new TestConnection(
+                server.getAddress().getPort(),
+                AuthorityTrustManager.parse(AUTHORITY.root().certificate()));
+        resources.add(connection);
+        return connection;
+    }
+
+    /** Returns a connection once the key has logged in, which on a slow machine takes longer than a call waits. */
+    TestConnection connectTrader() throws Exception {
+        TestConnection connection = connect();
+        while (connection.call(signRequest("GET", "v1/accountConfig", "")).status() == 503) {}
+        return connection;
+    }
+
+    String signRequest(String method, String path, String parameters) {
+        String query = parameters + "&timestamp=" + nowMs;
+        return method + " /fapi/" + path + "?" + query + "&signature=" + sign(query) + " HTTP/1.1\r\nX-MBX-APIKEY: "
+                + KEY.computeWebKey() + "\r\n\r\n";
+    }
+
+    static String sign(String text) {
+        return HexFormat.of().formatHex(KEY.sign(text.getBytes(UTF_8)));
+    }
+
+    void runOnShard(Runnable action) {
+        CompletableFuture.runAsync(action, shardThread).join();
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(resources.reversed());
+        EventLoops.stopLoops(loops);
+    }
+}
