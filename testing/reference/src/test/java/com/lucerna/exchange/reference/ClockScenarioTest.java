@@ -6,8 +6,11 @@ import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +113,26 @@ final class ClockScenarioTest extends ScenarioSupport {
         driver.executeInputs();
 
         assertThat(driver.queryAccount(A).withdrawable()).isZero();
+    }
+
+    @Test
+    void orderThatASearchPassedDuringAClockStepIsFoundAfterIt() {
+        createAmpleTraders(A, B);
+        placeExpiringBid(driver.getTimeMs() + 100_000);
+        driver.setClockOffsets(0, 120_000);
+        assertThat(placeOrder(B, Side.SELL, 5, 100, order -> order.timeInForce = TimeInForce.FOK)
+                        .code())
+                .isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        driver.setClockOffsets(0, 0);
+        placeOrder(B, Side.BUY, 1, 101);
+        OrderRequest order = createOrder(Side.SELL, 1, 100);
+        order.timeInForce = TimeInForce.FOK;
+        driver.takeOutputs();
+
+        driver.executeInputs(driver.encodeNextRequests(
+                B, List.of(Commands.encodeMassCancel(1, SideFilter.BOTH), order.encodeCommand())));
+
+        assertThat(takeTrades()).containsExactly("1@100");
     }
 
     /** Takes one premium sample, and returns the time of the next funding. */

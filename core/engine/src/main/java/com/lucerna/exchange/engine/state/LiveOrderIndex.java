@@ -9,7 +9,8 @@ import com.lucerna.exchange.engine.memory.Table;
  * Finds the orders of one book side that are neither voided nor expired, and reads each lapsed order only once.
  *
  * <p>While a skipped order is in the book, each order before the frontier is either skipped or a candidate. This is a
- * cache: the results equal those of a walk through the book.
+ * cache: the results equal those of a walk through the book. A skipped order can be live at an earlier time, so the
+ * cache is discarded when the time of a search goes back.
  */
 public final class LiveOrderIndex {
     private final BookSide book;
@@ -20,6 +21,7 @@ public final class LiveOrderIndex {
     private long frontier;
 
     private int skippedCount;
+    private long lastSearchTimeMs;
 
     LiveOrderIndex(BookSide book, Table orders, Table treeNodes) {
         this.book = book;
@@ -29,6 +31,10 @@ public final class LiveOrderIndex {
 
     /** Returns the first live order after the resting, voided or expired {@code lapsedOrder}, or no record. */
     public long findLiveOrderAfter(long lapsedOrder, OpenOrders openOrders, long nowMs) {
+        if (nowMs < lastSearchTimeMs) {
+            discardEntries();
+        }
+        lastSearchTimeMs = nowMs;
         if (skippedCount == 0) {
             frontier = book.findFirstOrder(book.getBestLevelId());
             book.setIndexActive(true);
@@ -70,10 +76,15 @@ public final class LiveOrderIndex {
         } else if (candidates.findFloorValue(getRank(order), getPriority(order)) == orders.getIndex(order)) {
             candidates.removeEntry(getRank(order), getPriority(order));
         } else if (isBefore(order, frontier) && --skippedCount == 0) {
-            book.setIndexActive(false);
-            while (!candidates.isEmpty()) {
-                candidates.removeEntry(candidates.getFirstMajor(), candidates.getFirstMinor());
-            }
+            discardEntries();
+        }
+    }
+
+    private void discardEntries() {
+        skippedCount = 0;
+        book.setIndexActive(false);
+        while (!candidates.isEmpty()) {
+            candidates.removeEntry(candidates.getFirstMajor(), candidates.getFirstMinor());
         }
     }
 

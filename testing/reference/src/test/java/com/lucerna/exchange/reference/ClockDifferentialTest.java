@@ -1,0 +1,83 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.Output;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares the reference engine, the production engine and a restored twin while the clocks step every few batches. The
+ * commands all meet in one small book, so that a cache which outlives a step decides a result.
+ */
+final class ClockDifferentialTest {
+    private static final List<Integer> ACCOUNT_IDS = List.of(2, 3, 4, 5);
+    private static final int MARK_TICKS = 10_000;
+    private static final int BATCH_COUNT = 600;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void enginesAgreeUnderFrequentClockSteps(int seed) {
+        var draws = new Draws(seed);
+        try (var driver = new ExchangeDriver(new StreamAuditor(new ComparingExecutor(3 + seed)))) {
+            driver.createTraders(ACCOUNT_IDS, ScenarioSupport.convertToCash(ScenarioSupport.AMPLE_CASH));
+            driver.administerExchange(new MarketParameters(1).encodeCommand());
+            driver.sendCommand(ACCOUNT_IDS.getFirst(), Commands.encodePriceReport(Map.of(1, (long) MARK_TICKS)));
+            long stepMs = 0;
+            for (int index = 0; index < BATCH_COUNT; index++) {
+                if (draws.drawChance(0.25)) {
+                    boolean isConfirmed = stepMs > 0 && draws.drawChance(0.2);
+                    driver.setTimeMs(driver.getTimeMs() + (isConfirmed ? stepMs : 0));
+                    stepMs = draws.pickOne(0, 0, 0, 0, 3_000, 120_000, 120_000, -60_000);
+                    driver.setClockOffsets(
+                            Math.min(0, stepMs), draws.drawChance(0.2) ? Math.min(0, stepMs) : Math.max(0, stepMs));
+                }
+                driver.setTimeMs(driver.getTimeMs() + draws.pickOne(0, 10, 500));
+                List<EncodedMessage> commands = Stream.generate(() -> drawCommand(draws, driver.getTimeMs()))
+                        .limit(draws.drawInt(1, 4))
+                        .toList();
+                driver.executeInputs(driver.encodeNextRequests(draws.pickElement(ACCOUNT_IDS), commands));
+            }
+            assertThat(Output.selectMessages(driver.takeOutputs(), TradeEventDecoder.class))
+                    .hasSizeGreaterThan(20);
+        }
+    }
+
+    private static EncodedMessage drawCommand(Draws draws, long timeMs) {
+        int choice = draws.drawInt(0, 19);
+        Side side = draws.pickOne(Side.BUY, Side.SELL);
+        if (choice < 2) {
+            return Commands.encodeMassCancel(1, side == Side.BUY ? SideFilter.BUY : SideFilter.SELL);
+        } else if (choice < 4) {
+            return Commands.encodeDeadManSwitch(draws.drawInt(0, 1), draws.pickOne(0, 400, 2_000, 5_000, 60_000));
+        }
+        boolean isTaker = choice < 11;
+        int distanceTicks = isTaker ? -draws.drawInt(1, 5) : draws.drawInt(0, 5);
+        var order = new OrderRequest(
+                1,
+                side,
+                isTaker ? draws.pickOne(1, 2, 1_000) : draws.drawInt(1, 3),
+                MARK_TICKS + (side == Side.BUY ? -distanceTicks : distanceTicks));
+        if (isTaker) {
+            order.timeInForce = order.quantityLots == 1 ? TimeInForce.IOC : TimeInForce.FOK;
+        } else if (draws.drawChance(0.7)) {
+            order.timeInForce = TimeInForce.GTD;
+            order.expireTimeMs = timeMs + draws.pickOne(2_000, 100_000, 100_000);
+        } else {
+            order.isReduceOnly = draws.drawChance(0.3);
+        }
+        return order.encodeCommand();
+    }
+}
