@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A volume with injectable faults: torn writes, I/O errors, lack of space, flipped bits and replaced content. */
 public final class SimulatedDisk implements Volume {
+    private static final int WRITE_MARKER = 0xFE6B72A5;
     private static final int SECTOR_BYTES = 512;
     private static final long CAPACITY_BYTES = 1L << 30;
 
@@ -77,7 +79,10 @@ public final class SimulatedDisk implements Volume {
         content = new MemoryVolume(CAPACITY_BYTES);
     }
 
-    /** Flips one bit of a random sector that is not blank. Returns its location, or "" on a blank disk. */
+    /**
+     * Flips one bit of a random sector that is not blank. Returns its location, or "" on a blank disk. In a segment that
+     * {@code namePrefix} selects, the bit is one that the log validates.
+     */
     public String flipRandomBit(String namePrefix) {
         record Location(String name, int offset) {}
         ByteBuffer blankSector = ByteBuffer.allocate(SECTOR_BYTES);
@@ -97,6 +102,9 @@ public final class SimulatedDisk implements Volume {
         Location location = locations.get(random.nextInt(locations.size()));
         ByteBuffer bytes = readFile(location.name());
         int offset = location.offset() + random.nextInt(SECTOR_BYTES);
+        while (!namePrefix.isEmpty() && isInWriteMarkerTag(bytes, offset)) {
+            offset--;
+        }
         bytes.put(offset, (byte) (bytes.get(offset) ^ (1 << random.nextInt(Byte.SIZE))));
         try (VolumeFile file = content.open(location.name())) {
             long sizeBytes = file.getSizeBytes();
@@ -104,6 +112,12 @@ public final class SimulatedDisk implements Volume {
             file.truncate(sizeBytes);
         }
         return "file=" + location.name() + " offset=" + offset;
+    }
+
+    /** The log reads no entry differently for a flipped bit there. */
+    private static boolean isInWriteMarkerTag(ByteBuffer bytes, int offset) {
+        return IntStream.rangeClosed(offset - Integer.BYTES - Long.BYTES + 1, offset - Integer.BYTES)
+                .anyMatch(start -> start >= 0 && Integer.reverseBytes(bytes.getInt(start)) == WRITE_MARKER);
     }
 
     private ByteBuffer readFile(String name) {
