@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.MalformedMessageException;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.leadership.Fitness;
 import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyEncoder;
 import com.lucerna.exchange.transport.Link;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +97,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     }
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
-        parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs());
+        recordPeerTime(peerId, status);
         if (parts.catchUp.applyPeerStatus(
                 peerId,
                 status.position(),
@@ -117,6 +119,18 @@ final class PeerProtocol implements OperatorLink.Handler {
             parts.peers.sendMessage(
                     peerId, parts.peers.beginMessage(probeEncoder).probeId(status.probeId()));
             parts.peers.dialControlLink(peerId, parts.clock.nanoTime());
+        }
+    }
+
+    /** A link keeps its order, so the peer wrote the status after it had answered the last probe whose reply is here. */
+    private void recordPeerTime(int peerId, PeerStatusDecoder status) {
+        LinkProbe probe = parts.fitness.getProbe(peerId);
+        if (probe.hasReply()) {
+            long maxAgeMs = TimeUnit.NANOSECONDS.toMillis(probe.getAnsweredProbeAgeNs(parts.clock.nanoTime())) + 1;
+            parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), maxAgeMs);
+        } else if (status.probeId() == 0) {
+            // The first release answers no probes.
+            parts.logClock.recordPeerTime(peerId, status.timeMs(), status.clockStepMs(), 0);
         }
     }
 

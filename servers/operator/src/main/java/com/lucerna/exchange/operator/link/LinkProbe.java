@@ -6,6 +6,7 @@ public final class LinkProbe {
     private boolean isWaiting;
     private long waitStartNs;
     private long roundTripNs;
+    private long answeredProbeId;
     private boolean hasReply;
 
     /** Returns the id of a probe that is sent now. It is never 0. */
@@ -20,6 +21,7 @@ public final class LinkProbe {
 
     public void recordReply(long probeId, long nowNs) {
         hasReply = true;
+        answeredProbeId = probeId;
         isWaiting = probeId != lastProbeId;
         waitStartNs = nowNs;
         roundTripNs = Math.max(0, nowNs - probeId);
@@ -28,6 +30,11 @@ public final class LinkProbe {
     /** Returns false until the first reply. The first release sends none. */
     public boolean hasReply() {
         return hasReply;
+    }
+
+    /** Returns the time since the last answered probe was sent. Requires {@link #hasReply}. */
+    public long getAnsweredProbeAgeNs(long nowNs) {
+        return Math.max(0, nowNs - answeredProbeId);
     }
 
     /** Returns for how long a reply has been due without any arriving. Late replies that keep arriving are no silence. */

@@ -21,6 +21,7 @@ public final class OutputHasher {
     private final ExecutionProgress progress;
     private final Consumer<FrozenEpoch> snapshotConsumer;
     private final HashHistory history;
+    private final ReplayChecker replayChecker;
     private final EngineOutlook outlook = new EngineOutlook();
     private final LogEntry entry = new LogEntry();
     private OutputChain chain = new OutputChain(new byte[OutputChain.HASH_BYTES]);
@@ -34,10 +35,15 @@ public final class OutputHasher {
     private @Nullable Divergence divergence;
 
     OutputHasher(
-            OperatorSpec spec, Pipeline pipeline, ExecutionProgress progress, Consumer<FrozenEpoch> snapshotConsumer) {
+            OperatorSpec spec,
+            Pipeline pipeline,
+            ExecutionProgress progress,
+            ReplayChecker replayChecker,
+            Consumer<FrozenEpoch> snapshotConsumer) {
         this.generation = spec.getGeneration();
         this.pipeline = pipeline;
         this.progress = progress;
+        this.replayChecker = replayChecker;
         this.snapshotConsumer = snapshotConsumer;
         history = new HashHistory(spec.settings().hashHistoryCount());
     }
@@ -124,6 +130,10 @@ public final class OutputHasher {
                 return;
             }
         }
+        divergence = isAlignedWithLog ? replayChecker.findDivergence(slot, chain.getHashPrefix()) : null;
+        if (divergence != null) {
+            return;
+        }
         progress.markHashed(slot.index);
         if (isAlignedWithLog) {
             history.appendHash(slot.index, slot.position, slot.timeMs, chain.getHash());
@@ -135,6 +145,11 @@ public final class OutputHasher {
                     slot.frozenEngine));
             slot.frozenEngine = null;
         }
+    }
+
+    /** See {@link ReplayChecker#updateMark}. */
+    void updateOutputMark(long nowNs) {
+        replayChecker.updateMark(progress, history, nowNs);
     }
 
     /** Stops hashing, and thereby verification, until the state is restored. */

@@ -112,6 +112,7 @@ public final class OutputVerifier {
             } else if (leaderId != RaftNode.NO_NODE && raft.isRecovered()) {
                 verifyAsFollower();
             }
+            hasher.updateOutputMark(nowNs);
         }
         return progress.getVerifiedIndex() == previousIndex ? 0 : 1;
     }

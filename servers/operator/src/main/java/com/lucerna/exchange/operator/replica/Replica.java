@@ -52,7 +52,8 @@ public final class Replica {
 
         this.wakeEngine = wakeEngine;
         controlEntries = new ControlEntries(generation, progress, snapshots);
-        hasher = new OutputHasher(spec, pipeline, progress, controlEntries::offerSnapshot);
+        hasher =
+                new OutputHasher(spec, pipeline, progress, new ReplayChecker(snapshots), controlEntries::offerSnapshot);
         submittedState = ClusterState.createGenesis(0, 0);
     }
 

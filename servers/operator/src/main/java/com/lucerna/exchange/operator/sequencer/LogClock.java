@@ -14,12 +14,8 @@ public final class LogClock {
     /** Two leaders' clocks can differ by this much. A bound that is nearer to log time counts as equal to it. */
     private static final long MAX_SKEW_MS = 2 * MedianClock.TOLERANCE_MS;
 
-    /** A peer's time that arrives this soon after a suspension may have been sent before it. */
-    private static final long IN_FLIGHT_MS = 20;
-
     /** Each connected peer has sent its time again this long after a step. */
-    private static final long RESAMPLING_MS =
-            IN_FLIGHT_MS + TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 5;
+    private static final long RESAMPLING_MS = TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 25;
 
     // The speeds of a log that is ahead of the clocks. With a small lead the timers run on log time, and slow down too.
     private static final long PERCENT = 100;
@@ -32,6 +28,8 @@ public final class LogClock {
     private final NanoClock monotonicClock;
     private final MedianClock confirmedClock;
     private final MedianClock steppedClock;
+
+    /** For each operator, the earliest monotonic time at which it can have read its last sample. */
     private final long[] sampleMonotonicTimesMs;
 
     /** The last log time, advanced at the speed of a log that is ahead, in hundredths of a millisecond. */
@@ -48,10 +46,10 @@ public final class LogClock {
         confirmedClock = new MedianClock(operatorCount);
         steppedClock = new MedianClock(operatorCount);
         sampleMonotonicTimesMs = new long[operatorCount];
-        Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE + IN_FLIGHT_MS);
+        Arrays.fill(sampleMonotonicTimesMs, Long.MIN_VALUE);
         slewMonotonicMs = getMonotonicMs();
         stepFilter = new StepFilter(wallClock.time(), getMonotonicMs());
-        recordTime(operatorId, getConfirmedTimeMs(), getStepMs());
+        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
     }
 
     /** Returns the wall clock without an unconfirmed step. */
@@ -64,17 +62,17 @@ public final class LogClock {
         return stepFilter.getStepMs();
     }
 
-    /** Records the wall clock that a peer has just sent. */
-    public void recordPeerTime(int peerId, long confirmedTimeMs, long stepMs) {
-        recordTime(operatorId, getConfirmedTimeMs(), getStepMs());
-        recordTime(peerId, confirmedTimeMs, stepMs);
+    /** Records the wall clock that a peer read at most {@code maxAgeMs} ago. */
+    public void recordPeerTime(int peerId, long confirmedTimeMs, long stepMs, long maxAgeMs) {
+        recordTime(operatorId, getConfirmedTimeMs(), getStepMs(), 0);
+        recordTime(peerId, confirmedTimeMs, stepMs, maxAgeMs);
     }
 
-    private void recordTime(int id, long confirmedTimeMs, long stepMs) {
+    private void recordTime(int id, long confirmedTimeMs, long stepMs, long maxAgeMs) {
         long monotonicMs = getMonotonicMs();
-        confirmedClock.recordTime(id, confirmedTimeMs, monotonicMs);
-        steppedClock.recordTime(id, confirmedTimeMs + stepMs, monotonicMs);
-        sampleMonotonicTimesMs[id] = monotonicMs;
+        confirmedClock.recordTime(id, confirmedTimeMs, monotonicMs, maxAgeMs);
+        steppedClock.recordTime(id, confirmedTimeMs + stepMs, monotonicMs, maxAgeMs);
+        sampleMonotonicTimesMs[id] = monotonicMs - maxAgeMs;
     }
 
     /** Returns the log time for an entry that follows one at {@code previousTimeMs}, and sets the offsets for it. */
@@ -103,11 +101,11 @@ public final class LogClock {
         return latestOffsetMs;
     }
 
-    /** Returns false from a step of this operator's clock until the connected peers, and at least a majority, have sent theirs. */
+    /** Returns false from the start, and from a step of this operator's clock, until the connected peers, and at least a majority, have sent theirs. */
     boolean hasCurrentMajority() {
         int currentCount = 0;
         for (int id = 0; id < sampleMonotonicTimesMs.length; id++) {
-            if (id == operatorId || sampleMonotonicTimesMs[id] >= stepFilter.getLastStepMonotonicMs() + IN_FLIGHT_MS) {
+            if (id == operatorId || sampleMonotonicTimesMs[id] > stepFilter.getLastStepMonotonicMs()) {
                 currentCount++;
             }
         }
@@ -118,8 +116,10 @@ public final class LogClock {
     /** Returns how far this operator's wall clock is ahead of the median, or of the log if that is later. */
     public long getClockOffsetMs() {
         long monotonicMs = getMonotonicMs();
-        long medianMs = confirmedClock.getLowerMedianMs(monotonicMs);
-        return wallClock.time() - Math.max(medianMs, computeSlewedTime(medianMs, monotonicMs) / PERCENT);
+        long wallTimeMs = wallClock.time();
+        long medianMs =
+                confirmedClock.clampToLowerMedianMs(stepFilter.filterTime(wallTimeMs, monotonicMs), monotonicMs);
+        return wallTimeMs - Math.max(medianMs, computeSlewedTime(medianMs, monotonicMs) / PERCENT);
     }
 
     private long computeSlewedTime(long clockMs, long monotonicMs) {

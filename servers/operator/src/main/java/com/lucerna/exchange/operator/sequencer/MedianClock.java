@@ -2,45 +2,80 @@ package com.lucerna.exchange.operator.sequencer;
 
 import java.util.Arrays;
 
-/** The median of one clock of each operator. Each is kept as an offset from the local monotonic clock. */
+/**
+ * The median of one clock of each operator. A sample has an unknown age, so each clock is kept as a lower and an upper
+ * bound of its offset from the local monotonic clock. A delayed sample has wide bounds, and leaves narrower ones in force.
+ */
 final class MedianClock {
     static final long TOLERANCE_MS = 250;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
-    private final long[] offsetsMs;
-    private final long[] sortedOffsetsMs;
-    private long lowerMedianMs;
-    private long upperMedianMs;
+    /** Two clocks drift apart by at most 1 ms in this time. */
+    private static final long DRIFT_INTERVAL_MS = 1_000;
+
+    private final long[] minOffsetsMs;
+    private final long[] maxOffsetsMs;
+    private final long[] sampleTimesMs;
+    private final long[] sortedMinOffsetsMs;
+    private final long[] sortedMaxOffsetsMs;
+    private int knownCount;
 
     MedianClock(int operatorCount) {
-        offsetsMs = new long[operatorCount];
-        sortedOffsetsMs = new long[operatorCount];
-        Arrays.fill(offsetsMs, UNKNOWN);
+        minOffsetsMs = new long[operatorCount];
+        Arrays.fill(minOffsetsMs, UNKNOWN);
+        maxOffsetsMs = minOffsetsMs.clone();
+        sampleTimesMs = new long[operatorCount];
+        sortedMinOffsetsMs = new long[operatorCount];
+        sortedMaxOffsetsMs = new long[operatorCount];
     }
 
-    void recordTime(int operatorId, long timeMs, long monotonicMs) {
-        offsetsMs[operatorId] = timeMs - monotonicMs;
-        System.arraycopy(offsetsMs, 0, sortedOffsetsMs, 0, offsetsMs.length);
-        Arrays.sort(sortedOffsetsMs);
-        int knownCount = sortedOffsetsMs.length;
-        while (knownCount > 1 && sortedOffsetsMs[knownCount - 1] == UNKNOWN) {
-            knownCount--;
+    /** Records that a clock showed {@code timeMs} at most {@code maxAgeMs} before {@code monotonicMs}. */
+    void recordTime(int operatorId, long timeMs, long monotonicMs, long maxAgeMs) {
+        long minOffsetMs = timeMs - monotonicMs;
+        long maxOffsetMs = minOffsetMs + maxAgeMs;
+        if (minOffsetsMs[operatorId] == UNKNOWN) {
+            knownCount++;
+        } else {
+            long driftMs = Math.ceilDiv(monotonicMs - sampleTimesMs[operatorId], DRIFT_INTERVAL_MS);
+            long commonMinMs = Math.max(minOffsetMs, minOffsetsMs[operatorId] - driftMs);
+            long commonMaxMs = Math.min(maxOffsetMs, maxOffsetsMs[operatorId] + driftMs);
+            // Bounds with nothing in common mean that the clock has stepped.
+            if (commonMinMs <= commonMaxMs) {
+                minOffsetMs = commonMinMs;
+                maxOffsetMs = commonMaxMs;
+            }
         }
-        lowerMedianMs = sortedOffsetsMs[(knownCount - 1) / 2];
-        upperMedianMs = sortedOffsetsMs[knownCount / 2];
+        minOffsetsMs[operatorId] = minOffsetMs;
+        maxOffsetsMs[operatorId] = maxOffsetMs;
+        sampleTimesMs[operatorId] = monotonicMs;
+        copySorted(minOffsetsMs, sortedMinOffsetsMs);
+        copySorted(maxOffsetsMs, sortedMaxOffsetsMs);
     }
 
-    long getLowerMedianMs(long monotonicMs) {
-        return monotonicMs + lowerMedianMs;
+    /** Returns the time within the bounds of the lower median that is nearest to {@code ownTimeMs}. */
+    long clampToLowerMedianMs(long ownTimeMs, long monotonicMs) {
+        return clampToBoundsMs(ownTimeMs, monotonicMs, (knownCount - 1) / 2);
     }
 
-    /** Returns {@code ownTimeMs} if that is near the median, and otherwise the median. */
+    /** Returns {@code ownTimeMs} unless the samples prove that it is far from the median, and then its lower bound. */
     long selectTimeMs(long ownTimeMs, long monotonicMs, long logTimeMs) {
         // Of two middle clocks the earlier is the safe one, because log time cannot go back, unless the log refutes it.
-        long medianMs = getLowerMedianMs(monotonicMs);
-        if (medianMs < logTimeMs - 4 * TOLERANCE_MS && monotonicMs + upperMedianMs - logTimeMs < logTimeMs - medianMs) {
-            medianMs = monotonicMs + upperMedianMs;
+        int index = (knownCount - 1) / 2;
+        long logLeadMs = logTimeMs - monotonicMs - sortedMinOffsetsMs[index];
+        if (logLeadMs > 4 * TOLERANCE_MS && monotonicMs + sortedMinOffsetsMs[knownCount / 2] - logTimeMs < logLeadMs) {
+            index = knownCount / 2;
         }
-        return Math.abs(ownTimeMs - medianMs) <= TOLERANCE_MS ? ownTimeMs : medianMs;
+        return Math.abs(ownTimeMs - clampToBoundsMs(ownTimeMs, monotonicMs, index)) <= TOLERANCE_MS
+                ? ownTimeMs
+                : monotonicMs + sortedMinOffsetsMs[index];
+    }
+
+    private long clampToBoundsMs(long timeMs, long monotonicMs, int index) {
+        return monotonicMs + Math.clamp(timeMs - monotonicMs, sortedMinOffsetsMs[index], sortedMaxOffsetsMs[index]);
+    }
+
+    private static void copySorted(long[] source, long[] target) {
+        System.arraycopy(source, 0, target, 0, source.length);
+        Arrays.sort(target);
     }
 }

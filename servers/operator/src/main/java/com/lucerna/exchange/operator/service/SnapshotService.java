@@ -45,6 +45,12 @@ public interface SnapshotService {
     /** Makes it durable that {@code generation} has taken over, so that the status reports it after a restart. */
     void saveSuccessor(int generation);
 
+    /** Returns the last mark that was saved, also by an earlier process, or {@link OutputMark#NONE}. */
+    OutputMark getOutputMark();
+
+    /** Replaces the saved mark soon. */
+    void saveOutputMark(OutputMark mark);
+
     /** Writes {@code text} to a new file in the evidence directory. {@code name} is a valid file name. */
     void saveEvidence(String name, String text);
 

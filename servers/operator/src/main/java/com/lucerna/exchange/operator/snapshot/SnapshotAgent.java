@@ -4,6 +4,7 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.checkpoint.ClusterMember;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
+import com.lucerna.exchange.operator.service.OutputMark;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.service.SnapshotService;
@@ -22,6 +23,7 @@ import com.lucerna.exchange.operator.snapshot.restore.SnapshotRestorer;
 import com.lucerna.exchange.operator.snapshot.save.SnapshotSaver;
 import com.lucerna.exchange.operator.snapshot.save.SnapshotServer;
 import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
+import com.lucerna.exchange.operator.snapshot.store.OutputMarkFile;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.operator.snapshot.store.SuccessorMarker;
 import com.lucerna.exchange.telemetry.Counter;
@@ -64,6 +66,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final SnapshotStore store;
     private final ClusterLineage lineage;
     private final SuccessorMarker successor;
+    private final OutputMarkFile outputMarkFile;
     private final SnapshotServer server;
     private final Certifier certifier;
     private final CheckpointAuditor auditor;
@@ -98,6 +101,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         this.callbacks = callbacks;
         this.clock = clock;
         successor = new SuccessorMarker(store.getVolume(), store.openFiles());
+        outputMarkFile = new OutputMarkFile(store.getVolume(), clock);
         certifier = new Certifier(key, store, peers);
         auditor = new CheckpointAuditor(lineage.cluster().generation(), clock, metrics);
         publisher = new RegistryPublisher(registry, clock, store, certifier, auditor);
@@ -171,6 +175,17 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     @Override
+    public OutputMark getOutputMark() {
+        return outputMarkFile.getMark();
+    }
+
+    @Override
+    public void saveOutputMark(OutputMark mark) {
+        outputMarkFile.setMark(mark);
+        callbacks.wakeAgent().run();
+    }
+
+    @Override
     public void saveEvidence(String name, String text) {
         if (!offerCommand(() -> store.saveEvidence(name, text))) {
             LOGGER.warn("cannot save evidence name={}: {}", name, text);
@@ -191,6 +206,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     public int doWork() {
         int workCount = network.poll();
         try {
+            outputMarkFile.saveIfDue();
             workCount += runNextCommand() + advanceSave() + advanceRestore() + server.doWork();
             isUpdateNeeded |= publisher.advanceRound();
             maintainLinks();
@@ -218,6 +234,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         }
         saver.abandonSave();
         restorer.abandonRestore();
+        outputMarkFile.close();
     }
 
     @Override

@@ -28,6 +28,7 @@ import com.lucerna.exchange.operator.sequencer.OutputReleaser;
 import com.lucerna.exchange.operator.sequencer.Sequencer;
 import com.lucerna.exchange.operator.service.FrozenEpoch;
 import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.service.OutputMark;
 import com.lucerna.exchange.operator.service.RegistryFeed;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.service.SnapshotService;
@@ -91,6 +92,10 @@ public final class LeaderFixture implements AutoCloseable {
                 Map.of(
                         "getStatus",
                         _ -> SnapshotStatus.EMPTY,
+                        "getOutputMark",
+                        _ -> OutputMark.NONE,
+                        "saveOutputMark",
+                        _ -> null,
                         "saveSnapshot",
                         arguments -> saveSnapshot((FrozenEpoch) arguments[0])));
         RegistryFeed registry = createStub(
@@ -119,12 +124,14 @@ public final class LeaderFixture implements AutoCloseable {
         appender = new LogAppender(spec, raft, replica, metrics);
         coordinator = new HandoffCoordinator(
                 spec.settings(), raft, replica, appender, candidates, registry, snapshots, clock);
+        var logClock = new LogClock(0, 3, this::getTimeMs, clock);
+        logClock.recordPeerTime(1, getTimeMs(), 0, 0);
         sequencer = new Sequencer(
                 spec.settings(),
                 raft,
                 replica,
                 appender,
-                new LogClock(0, 3, this::getTimeMs, clock),
+                logClock,
                 coordinator,
                 registry,
                 new LogSpace(() -> logFreeBytes, logFreeBytes));

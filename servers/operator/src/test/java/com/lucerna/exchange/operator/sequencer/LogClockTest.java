@@ -35,9 +35,9 @@ class LogClockTest {
             String scenario, long ownError, long firstPeerError, @Nullable Long secondPeerError, long expectedError) {
         ownErrorMs = ownError;
         clock = startClock();
-        clock.recordPeerTime(1, TRUE_TIME_MS + firstPeerError, 0);
+        clock.recordPeerTime(1, TRUE_TIME_MS + firstPeerError, 0, 0);
         if (secondPeerError != null) {
-            clock.recordPeerTime(2, TRUE_TIME_MS + secondPeerError, 0);
+            clock.recordPeerTime(2, TRUE_TIME_MS + secondPeerError, 0, 0);
         }
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 10)).isEqualTo(TRUE_TIME_MS + expectedError);
         assertOffsets(0, 0);
@@ -45,8 +45,8 @@ class LogClockTest {
 
     @Test
     void ignoresAJumpOfTheOwnClockBetweenSamples() {
-        clock.recordPeerTime(1, TRUE_TIME_MS, 0);
-        clock.recordPeerTime(2, TRUE_TIME_MS, 0);
+        clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
+        clock.recordPeerTime(2, TRUE_TIME_MS, 0, 0);
         elapsedMs = 30;
         ownErrorMs = 86_400_000;
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 30);
@@ -70,19 +70,20 @@ class LogClockTest {
 
     @Test
     void waitsForAPeerAfterASuspensionAndThenReportsItAtOnce() {
-        assertThat(clock.hasCurrentMajority()).isTrue();
+        assertThat(clock.hasCurrentMajority()).as("before any status").isFalse();
         exchangeTimes(TRUE_TIME_MS);
+        assertThat(clock.hasCurrentMajority()).isTrue();
         ownErrorMs = 54_000;
         clock.advanceLogTimeMs(TRUE_TIME_MS);
         assertThat(clock.hasCurrentMajority()).isFalse();
-        clock.recordPeerTime(1, TRUE_TIME_MS, 0);
+        clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
         elapsedMs = 75;
         clock.advanceLogTimeMs(TRUE_TIME_MS);
         assertThat(clock.hasCurrentMajority())
                 .as("after a status that was in flight")
                 .isFalse();
 
-        clock.recordPeerTime(1, TRUE_TIME_MS + 75, 54_000);
+        clock.recordPeerTime(1, TRUE_TIME_MS + 75, 54_000, 0);
         assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + 75);
         assertThat(clock.hasCurrentMajority()).isTrue();
         assertOffsets(0, 54_000);
@@ -112,10 +113,61 @@ class LogClockTest {
         assertThat(exchangeTimes(TRUE_TIME_MS)).isEqualTo(TRUE_TIME_MS + elapsedMs + 60_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "3600000", "-3600000"})
+    void messageDelaysDoNotMoveTheTime(long ownError) {
+        ownErrorMs = ownError;
+        clock = startClock();
+        long timeMs = TRUE_TIME_MS;
+        for (elapsedMs = 0; elapsedMs < 10_000; elapsedMs += 50) {
+            receiveDelayedTimes(elapsedMs % 2_500 < 1_300 ? 0 : 700);
+            timeMs = clock.advanceLogTimeMs(timeMs);
+            assertThat(timeMs - TRUE_TIME_MS).isBetween(elapsedMs - (ownError == 0 ? 0 : 25), elapsedMs);
+            assertOffsets(0, 0);
+        }
+    }
+
+    @Test
+    void keepsTheOwnClockIfEveryStatusIsDelayed() {
+        receiveDelayedTimes(700);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 1_000)).isEqualTo(TRUE_TIME_MS);
+        assertThat(clock.getClockOffsetMs()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "5000"})
+    void statusesThatWaitedDuringAPauseDoNotSetTheTime(long ownError) {
+        ownErrorMs = ownError;
+        clock = startClock();
+        receiveDelayedTimes(0);
+        elapsedMs = 6_000;
+        clock.recordPeerTime(1, TRUE_TIME_MS + 50, 0, elapsedMs);
+        clock.recordPeerTime(2, TRUE_TIME_MS + 50, 0, elapsedMs);
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS) - TRUE_TIME_MS).isBetween(5_990L, 6_000L);
+        assertOffsets(0, 0);
+    }
+
+    @Test
+    void waitsForAStatusThatWasSentAfterASuspension() {
+        exchangeTimes(TRUE_TIME_MS);
+        ownErrorMs = 54_000;
+        clock.advanceLogTimeMs(TRUE_TIME_MS);
+        elapsedMs = 400;
+        clock.recordPeerTime(1, TRUE_TIME_MS, 0, elapsedMs);
+        clock.advanceLogTimeMs(TRUE_TIME_MS);
+        assertThat(clock.hasCurrentMajority()).isFalse();
+    }
+
+    /** Delivers the right time from both peers, over links with {@code delayMs} in each direction. */
+    private void receiveDelayedTimes(long delayMs) {
+        clock.recordPeerTime(1, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);
+        clock.recordPeerTime(2, TRUE_TIME_MS + elapsedMs - delayMs, 0, 2 * delayMs + 50);
+    }
+
     /** Gives both peers this operator's clock, and returns the log time. */
     private long exchangeTimes(long previousTimeMs) {
-        clock.recordPeerTime(1, clock.getConfirmedTimeMs(), clock.getStepMs());
-        clock.recordPeerTime(2, clock.getConfirmedTimeMs(), clock.getStepMs());
+        clock.recordPeerTime(1, clock.getConfirmedTimeMs(), clock.getStepMs(), 0);
+        clock.recordPeerTime(2, clock.getConfirmedTimeMs(), clock.getStepMs(), 0);
         return clock.advanceLogTimeMs(previousTimeMs);
     }
 
