@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ExchangeReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,12 +29,15 @@ import java.util.stream.Stream;
 final class Collusion implements AutoCloseable {
     private static final int DEPOSITOR_ID = 2;
     private static final long DEPOSIT = 1_000_000_000;
+    private static final int FUND_KEY_ID = 1_000_000;
     private static final List<Integer> MARKET_IDS = List.of(1, 2);
 
     private final boolean actsDuringGrace;
     private final Draws draws;
     private final ExchangeDriver driver;
+    private final HaircutAuditor haircutAuditor;
     private final List<Integer> colluderIds;
+    private final Map<Integer, MarketParameters> parametersById = new TreeMap<>();
     private final Map<Integer, Long> indexTicks = new TreeMap<>();
     private final List<EncodedMessage> pendingFrames = new ArrayList<>();
 
@@ -42,18 +47,20 @@ final class Collusion implements AutoCloseable {
         draws = new Draws(seed);
         var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
         executor.setRulesVersion(rulesVersion);
-        driver = new ExchangeDriver(executor);
+        haircutAuditor = new HaircutAuditor(executor);
+        driver = new ExchangeDriver(haircutAuditor);
         // With idle accounts a scan takes many batches, between which the colluders act.
         int idGap = draws.pickOne(1, 1, 1200);
         driver.createIdleAccounts(DEPOSITOR_ID, 4 * idGap);
         colluderIds = IntStream.rangeClosed(1, 4)
                 .mapToObj(index -> DEPOSITOR_ID + index * idGap)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         driver.createTrader(DEPOSITOR_ID, DEPOSIT);
         driver.createTraders(colluderIds, DEPOSIT);
         driver.depositCash(Limits.INSURANCE_ACCOUNT_ID, draws.pickOne(0L, DEPOSIT / 10, 1000 * DEPOSIT));
         for (int marketId : MARKET_IDS) {
-            driver.administerExchange(drawParameters(marketId).encodeCommand());
+            parametersById.put(marketId, drawParameters(marketId));
+            driver.administerExchange(parametersById.get(marketId).encodeCommand());
             indexTicks.put(marketId, draws.pickOne(3L, 100L, 10_000L, 10_000L, 77_777L));
         }
         reportPrices();
@@ -83,11 +90,101 @@ final class Collusion implements AutoCloseable {
             default -> driver.sendCommand(accountId, Commands.encodeMassCancel(0, SideFilter.BOTH));
         }
         if (movesIndex && draws.drawChance(0.2)) {
-            double factor = draws.pickOne(0.5, 0.9, 0.99, 0.999, 1.001, 1.01, 1.1, 2.0);
-            indexTicks.compute(marketId, (_, ticks) -> Math.clamp(Math.round(ticks * factor), 1L, 400_000L));
-            reportPrices();
+            moveIndex(marketId, draws.pickOne(0.5, 0.9, 0.99, 0.999, 1.001, 1.01, 1.1, 2.0));
         }
         driver.takeOutputs();
+    }
+
+    /** Replaces a market's parameters, and lets the colluders trade before the next report of the same index. */
+    void changeParameters() {
+        int marketId = draws.pickElement(MARKET_IDS);
+        MarketParameters parameters = drawParameters(marketId);
+        parameters.lotSizeNanos = parametersById.get(marketId).lotSizeNanos;
+        driver.drainPendingWork();
+        driver.administerExchange(parameters.encodeCommand());
+        if (draws.drawChance(0.5)) {
+            tradeAtMark(marketId, draws.pickElement(colluderIds));
+        }
+        driver.advanceTime(1000);
+        reportPrices();
+    }
+
+    /** Makes the fund and the fee account withdraw in {@link #withdrawAll}, and audits every later haircut. */
+    void enableAudits() {
+        driver.administerExchange(
+                Commands.encodeIssueKey(FUND_KEY_ID, Limits.INSURANCE_ACCOUNT_ID, ExchangeDriver.TRADER_SCOPES),
+                Commands.encodeIssueKey(FUND_KEY_ID + 1, Limits.FEE_ACCOUNT_ID, ExchangeDriver.TRADER_SCOPES));
+        driver.logInKey(FUND_KEY_ID, false);
+        driver.logInKey(FUND_KEY_ID + 1, false);
+        colluderIds.forEach(haircutAuditor::addAccount);
+    }
+
+    /** Runs an administration command, a move of an index, or the first trade of a new account. */
+    void takeExternalAction() {
+        int marketId = draws.pickElement(MARKET_IDS);
+        MarketsReplyDecoder.MarketsDecoder market = driver.queryMarket(marketId);
+        long markTicks = market.markPriceTicks();
+        if (market.mode() == MarketMode.SETTLING || market.mode() == MarketMode.DELISTED) {
+            relistMarket(marketId);
+            return;
+        }
+        switch (draws.drawInt(0, 5)) {
+            case 0 -> changeParameters();
+            case 1 -> driver.administerExchange(drawFunding(marketId));
+            case 2 -> {
+                driver.administerExchange(
+                        drawFunding(marketId),
+                        Commands.encodeSettleMarket(
+                                marketId,
+                                Math.clamp(draws.pickOne(markTicks, markTicks, markTicks / 2), 1L, 400_000L)));
+                for (int count = 0; count < 30; count++) {
+                    withdrawAll();
+                }
+                relistMarket(marketId);
+            }
+            case 3 -> moveIndex(marketId, draws.pickOne(0.7, 0.9, 1.1, 1.4));
+            default -> {
+                int accountId = colluderIds.getLast() + 1;
+                driver.createTrader(accountId, DEPOSIT);
+                haircutAuditor.addAccount(accountId);
+                int otherMarketId = MARKET_IDS.get(marketId % MARKET_IDS.size());
+                for (int openedMarketId : List.of(otherMarketId, marketId)) {
+                    tradeAtMark(openedMarketId, draws.pickElement(colluderIds));
+                    colluderIds.forEach(id -> pendingFrames.add(
+                            driver.encodeNextRequests(id, List.of(Commands.encodeMassCancel(0, SideFilter.BOTH)))));
+                    sendOrders();
+                }
+                driver.drainPendingWork();
+                moveIndex(marketId, draws.pickOne(0.99, 0.997, 0.9999, 1.0001, 1.003, 1.01));
+                tradeAtMark(marketId, accountId);
+                colluderIds.add(accountId);
+                moveIndex(otherMarketId, draws.pickOne(0.5, 1.0, 2.0));
+            }
+        }
+    }
+
+    /** Lets the fund, the fee account and a colluder withdraw what they can, in one batch. */
+    void withdrawAll() {
+        int colluderId = draws.pickElement(colluderIds);
+        for (int accountId : List.of(Limits.INSURANCE_ACCOUNT_ID, Limits.FEE_ACCOUNT_ID, colluderId)) {
+            pendingFrames.add(driver.encodeNextRequests(
+                    accountId == colluderId ? accountId : FUND_KEY_ID + accountId,
+                    List.of(Commands.encodeWithdraw(
+                            driver.queryAccount(accountId).withdrawable()))));
+        }
+        sendOrders();
+    }
+
+    /** Checks that the part of the fund that cannot be withdrawn covers every negative equity, once no work is pending. */
+    void checkDeficits() {
+        driver.drainPendingWork();
+        assertThat(streamAccountIds()
+                        .mapToLong(id -> Math.max(0, -driver.queryAccount(id).equity()))
+                        .sum())
+                .as("deficit total")
+                .isLessThanOrEqualTo(getFundCash()
+                        - driver.queryAccount(Limits.INSURANCE_ACCOUNT_ID).withdrawable()
+                        + (long) colluderIds.size() * MARKET_IDS.size());
     }
 
     /** Returns the colluders' equity and withdrawals less their deposits, without the debts that they would abandon. */
@@ -164,6 +261,26 @@ final class Collusion implements AutoCloseable {
     private Stream<Integer> streamAccountIds() {
         return Stream.concat(
                 Stream.of(Limits.INSURANCE_ACCOUNT_ID, Limits.FEE_ACCOUNT_ID, DEPOSITOR_ID), colluderIds.stream());
+    }
+
+    private EncodedMessage drawFunding(int marketId) {
+        return Commands.encodeSettleFunding(
+                marketId, draws.pickOne(-1, 1) * draws.pickOne(0L, 150_000L, 3_000_000L, 50_000_000L));
+    }
+
+    private void relistMarket(int marketId) {
+        driver.drainPendingWork();
+        driver.administerExchange(Commands.encodeMarketMode(marketId, MarketMode.OPEN));
+        reportPrices();
+    }
+
+    private void moveIndex(int marketId, double factor) {
+        indexTicks.compute(marketId, (_, ticks) -> Math.clamp(Math.round(ticks * factor), 1L, 400_000L));
+        reportPrices();
+    }
+
+    private void tradeAtMark(int marketId, int takerId) {
+        tradeMostLots(marketId, takerId, draws.pickElement(colluderIds), draws.pickOne(Side.BUY, Side.SELL), 0);
     }
 
     private MarketParameters drawParameters(int marketId) {

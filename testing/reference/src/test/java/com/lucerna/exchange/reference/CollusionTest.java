@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,69 @@ final class CollusionTest {
                 .isGreaterThan(SEED_COUNT / 10);
     }
 
+    @Test
+    void colludersGainNothingFromChangesOfParameters() {
+        assertThat(streamSeeds().filter(seed -> findsProfitFromParameters(seed, RulesVersion.CURRENT)))
+                .isEmpty();
+    }
+
+    @Test
+    void deficitsArePaidFromGainsThroughAdministrationCommands() {
+        assertThat(streamSeeds()
+                        .mapToObj(seed -> findViolation(seed, RulesVersion.CURRENT))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
+
+    /** Guards the two searches with administration commands. */
+    @Test
+    void searchesFindTheFaultsOfRulesVersion3() {
+        assertThat(streamSeeds().anyMatch(seed -> findsProfitFromParameters(seed, RulesVersion.V3)))
+                .isTrue();
+        for (String property : List.of("profit after a haircut", "deficit total")) {
+            assertThat(streamSeeds()
+                            .mapToObj(seed -> findViolation(seed, RulesVersion.V3))
+                            .flatMap(Optional::stream)
+                            .anyMatch(message -> message.contains(property)))
+                    .as("a violation of property=%s", property)
+                    .isTrue();
+        }
+    }
+
+    private static Optional<String> findViolation(long seed, int rulesVersion) {
+        try (var collusion = new Collusion(seed, rulesVersion, /* actsDuringGrace= */ seed % 2 == 0)) {
+            collusion.enableAudits();
+            for (int index = 0; index < ACTION_COUNT / 3; index++) {
+                collusion.takeAction(/* movesIndex= */ true);
+                collusion.takeAction(/* movesIndex= */ false);
+                collusion.takeExternalAction();
+                collusion.withdrawAll();
+                collusion.checkClaims();
+                if (index % 4 == 0) {
+                    collusion.checkDeficits();
+                }
+            }
+            collusion.settleAndWithdraw();
+            return Optional.empty();
+        } catch (AssertionError failure) {
+            return Optional.of("seed=" + seed + " " + failure.getMessage());
+        }
+    }
+
+    private static boolean findsProfitFromParameters(long seed, int rulesVersion) {
+        return findsProfit(
+                seed,
+                rulesVersion,
+                /* actsDuringGrace= */ false,
+                (collusion, index) -> {
+                    if (index % 3 == 0) {
+                        collusion.changeParameters();
+                    } else {
+                        collusion.takeAction(/* movesIndex= */ false);
+                    }
+                });
+    }
+
     /** Returns whether the fund has fallen. */
     private static boolean straddleGaps(long seed) {
         try (var collusion = new Collusion(seed, RulesVersion.CURRENT, /* actsDuringGrace= */ false)) {
@@ -71,10 +137,16 @@ final class CollusionTest {
     }
 
     private static boolean findsProfit(long seed, int rulesVersion, boolean actsDuringGrace) {
+        return findsProfit(
+                seed, rulesVersion, actsDuringGrace, (collusion, _) -> collusion.takeAction(/* movesIndex= */ false));
+    }
+
+    private static boolean findsProfit(
+            long seed, int rulesVersion, boolean actsDuringGrace, ObjIntConsumer<Collusion> action) {
         try (var collusion = new Collusion(seed, rulesVersion, actsDuringGrace)) {
             long lowestProfit = 0;
             for (int index = 0; index < ACTION_COUNT; index++) {
-                collusion.takeAction(/* movesIndex= */ false);
+                action.accept(collusion, index);
                 long profit = collusion.computeProfit();
                 // A rise counts even below 0, because the colluders could have omitted their earlier losses.
                 if (profit > Math.min(0, lowestProfit + FUNDING_ROUNDING_UNITS)) {

@@ -110,6 +110,12 @@ public final class Market {
         return firstTierPpm;
     }
 
+    /** Returns the lowest margin rate that a position may have. It caps the basis and the funding rate. */
+    public int getCapMarginPpm() {
+        int previousPpm = (int) MarketRecord.PREVIOUS_MARGIN_PPM.get(record);
+        return previousPpm == 0 ? firstTierPpm : Math.min(previousPpm, firstTierPpm);
+    }
+
     /**
      * Returns the time below which the next funding was scheduled by clocks that were ahead. It precedes the last funding by
      * an interval, so that a small correction does not repeat that funding.

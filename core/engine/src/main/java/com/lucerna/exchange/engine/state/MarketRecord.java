@@ -70,7 +70,10 @@ public final class MarketRecord {
                     LAYOUT.addInt64("source" + i + ".timeMs")))
             .toList();
 
-    /** What a long lot gained by mark moves and funding since a scan last confirmed solvency, in 10^-9 ticks. */
+    /**
+     * What a long lot gained by mark moves and funding, in 10^-9 ticks: since the start of the gain hold, or else of the
+     * last scan that confirmed solvency.
+     */
     public static final Field.Int64 DRIFT = LAYOUT.addInt64("drift");
     /** The same since the last scanning phase began. */
     public static final Field.Int64 SCAN_DRIFT = LAYOUT.addInt64("scanDrift");
@@ -81,7 +84,11 @@ public final class MarketRecord {
     /** That sum since the last scanning phase began. */
     public static final Field.Int64 SCAN_FUNDING = LAYOUT.addInt64("scanFunding");
 
+    /** The first tier's lowest earlier margin rate that a position may still have, or 0 after a scan of the live market. */
+    public static final Field.Int64 PREVIOUS_MARGIN_PPM = LAYOUT.addInt64("previousMarginPpm");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V4, PREVIOUS_MARGIN_PPM)
             .introduceFields(RulesVersion.V3, DRIFT, SCAN_DRIFT, UNSETTLED_FUNDING, SCAN_FUNDING);
 
     private static final BigInteger NANOS_SQUARED_PER_CASH_UNIT = BigInteger.TEN.pow(12);

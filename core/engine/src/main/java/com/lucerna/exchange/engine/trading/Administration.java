@@ -74,7 +74,7 @@ final class Administration {
         this.funding = funding;
         this.modes = modes;
         this.input = input;
-        listing = new MarketListing(state, funding);
+        listing = new MarketListing(state, funding, oracle);
     }
 
     /** Handles the well-formed Administer at {@code message}. */

@@ -119,6 +119,7 @@ final class Administration {
                                 && markets.stream()
                                         .allMatch(market -> pricing.hasRoomForFunding(market, command.ratePpb())),
                         ResultCode.LIMIT_EXCEEDED);
+                markets.forEach(state.solvency::holdBeforeChange);
                 markets.forEach(market -> pricing.applyFundingRate(market, command.ratePpb()));
             }
             case SetEpochScheduleDecoder command -> {
@@ -207,7 +208,7 @@ final class Administration {
                     SetMarketDecoder.maxPriceTicksId(),
                     parameters.maxPriceTicks == 0 || parameters.maxPriceTicks == market.maxPriceTicks);
             checkField(SetMarketDecoder.maxPositionLotsId(), market.maxPriceTicks <= largestPriceTicks);
-            market.parameters = parameters;
+            pricing.replaceParameters(market, parameters);
             if (parameters.fundingIntervalMs != previous.fundingIntervalMs) {
                 pricing.startFundingInterval(market);
             }

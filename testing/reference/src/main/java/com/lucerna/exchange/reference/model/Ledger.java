@@ -97,8 +97,10 @@ final class Ledger {
     void payInsurance(Account account, int marketId, long maxAmount) {
         long amount = Math.max(0, Math.min(Math.min(maxAmount, state.fund.cash), -account.computeEquity()));
         state.fund.addCash(-amount);
-        state.solvency.addGain(account, state.solvency.isHolding ? amount : 0);
         changeBalance(account, marketId, BalanceReason.INSURANCE, amount);
+        if (amount > 0) {
+            state.solvency.recordInsurance(account, amount);
+        }
     }
 
     void chargeHaircut(Account account, long amount) {

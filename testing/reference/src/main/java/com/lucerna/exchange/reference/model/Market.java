@@ -48,6 +48,7 @@ final class Market {
     long nextFundingTimeMs;
     long drift;
     long scanDrift;
+    int previousMarginPpm;
 
     private final NavigableSet<Order> bids = new TreeSet<>(getMatchingOrder(Side.BUY));
     private final NavigableSet<Order> asks = new TreeSet<>(getMatchingOrder(Side.SELL));
@@ -137,6 +138,10 @@ final class Market {
 
     boolean isRetired() {
         return mode == MarketMode.SETTLING || mode == MarketMode.DELISTED;
+    }
+
+    int getCapMarginPpm() {
+        return Math.min(getMinMarginPpm(), previousMarginPpm > 0 ? previousMarginPpm : Integer.MAX_VALUE);
     }
 
     int getMinMarginPpm() {

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
@@ -87,6 +88,9 @@ final class Pricing {
                 samplePremium(market);
             }
         }
+        if (!wasFresh) {
+            state.solvency.holdBeforeChange(market);
+        }
         if (!isMarkFrozen(market)) {
             moveMark(market, computeMarkTicks(market), !wasFresh || state.steadyMs < state.graceEndTimeMs);
         }
@@ -98,6 +102,7 @@ final class Pricing {
         if (market.mode == MarketMode.DELISTED) {
             fixPrice(market, 0);
         } else if (mode == MarketMode.OPEN && isMarkFrozen(market)) {
+            state.solvency.holdBeforeChange(market);
             moveMark(market, computeMarkTicks(market), true);
         }
         market.mode = mode;
@@ -108,7 +113,26 @@ final class Pricing {
         market.sources.clear();
         market.basisMilliTicks = 0;
         market.indexTicks = priceTicks;
+        if (state.hasRules(RulesVersion.V4)) {
+            market.premiumSamplesPpb.clear();
+        }
+        state.solvency.holdBeforeChange(market);
         moveMark(market, priceTicks, true);
+    }
+
+    void replaceParameters(Market market, MarketParameters parameters) {
+        int previousMarginPpm = market.getCapMarginPpm();
+        market.parameters = parameters;
+        if (state.hasRules(RulesVersion.V4) && market.indexTicks != 0) {
+            state.solvency.holdBeforeChange(market);
+            market.previousMarginPpm = state.computeOpenInterestLots(market) == 0 ? 0 : previousMarginPpm;
+            long maxBasisTicks = computeMaxBasisTicks(market);
+            market.basisMilliTicks = Math.clamp(market.basisMilliTicks, -1000 * maxBasisTicks, 1000 * maxBasisTicks);
+            if (!isMarkFrozen(market) && market.markTicks != computeMarkTicks(market)) {
+                moveMark(market, computeMarkTicks(market), false);
+                events.emitPriceEvent(market);
+            }
+        }
     }
 
     private boolean isMarkFrozen(Market market) {
@@ -118,10 +142,10 @@ final class Pricing {
     }
 
     private void moveMark(Market market, long markTicks, boolean isAfterPause) {
-        state.solvency.recordMove(market, (markTicks - market.markTicks) * Arithmetic.BILLION);
         if (isAfterPause && markTicks != market.markTicks && state.computeOpenInterestLots(market) > 0) {
             state.solvency.beginHold(true);
         }
+        state.solvency.recordMove(market, (markTicks - market.markTicks) * Arithmetic.BILLION);
         market.markTicks = markTicks;
     }
 
@@ -133,7 +157,7 @@ final class Pricing {
     }
 
     private long computeMaxBasisTicks(Market market) {
-        int marginCapPpm = state.hasRules(RulesVersion.V3) ? market.getMinMarginPpm() / 10 : Integer.MAX_VALUE;
+        int marginCapPpm = state.hasRules(RulesVersion.V3) ? market.getCapMarginPpm() / 10 : Integer.MAX_VALUE;
         return Arithmetic.applyPpmFloor(market.indexTicks, Math.min(market.parameters.maxBasisPpm, marginCapPpm));
     }
 
@@ -191,7 +215,7 @@ final class Pricing {
                         divideTrunc(multiply(periodRatePpb, market.parameters.fundingIntervalMs), RATE_PERIOD_MS);
                 long maxRatePpb = 1000L * market.parameters.maxFundingRatePpm;
                 if (state.hasRules(RulesVersion.V3)) {
-                    maxRatePpb = Math.min(maxRatePpb, 250L * market.getMinMarginPpm());
+                    maxRatePpb = Math.min(maxRatePpb, 250L * market.getCapMarginPpm());
                 }
                 long clampedRatePpb = Arithmetic.clampToRange(ratePpb, -maxRatePpb, maxRatePpb);
                 if (!hasRoomForFunding(market, clampedRatePpb)) {

@@ -168,6 +168,9 @@ public final class ReferenceEngine implements BatchExecutor {
     @Override
     public void setRulesVersion(int rulesVersion) {
         state.rulesVersion = rulesVersion;
+        if (!state.hasRules(RulesVersion.V4)) {
+            state.markets.values().forEach(market -> market.previousMarginPpm = 0);
+        }
         if (!state.hasRules(RulesVersion.V3)) {
             registry.clearLaterFields();
             riskScan.returnToVersion2();

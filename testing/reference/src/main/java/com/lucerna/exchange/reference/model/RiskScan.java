@@ -204,7 +204,11 @@ final class RiskScan {
                 .forEach(market -> registry.voidOrders(account, market.id, SideFilter.BOTH, OrderReason.DELISTING));
         for (Position position : positions) {
             if (position.market.mode == MarketMode.SETTLING) {
-                return chargeOrder(liquidation.runSettlementOrder(account, position));
+                boolean isBlocked = chargeOrder(liquidation.runSettlementOrder(account, position));
+                if (isBlocked && state.hasRules(RulesVersion.V4)) {
+                    countDeficit(account);
+                }
+                return isBlocked;
             }
         }
         if (positions.isEmpty() || account.computeEquity() >= account.computeMaintenanceMargin()) {
@@ -212,6 +216,9 @@ final class RiskScan {
             return true;
         }
         if (state.steadyMs < state.graceEndTimeMs && account.computeEquity() >= 0 && !account.isLiquidating) {
+            if (state.hasRules(RulesVersion.V4)) {
+                state.solvency.beginHold(true);
+            }
             return true;
         }
         Optional<Position> position = liquidation.selectPosition(account);

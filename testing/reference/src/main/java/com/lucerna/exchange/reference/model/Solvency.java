@@ -23,9 +23,18 @@ final class Solvency {
     }
 
     void beginHold(boolean outlastsPresentScan) {
+        if (state.hasRules(RulesVersion.V4) && !isHolding) {
+            state.markets.values().forEach(market -> market.drift = 0);
+        }
         if (state.hasRules(RulesVersion.V3)) {
             isHolding = true;
             needsAnotherScan |= outlastsPresentScan;
+        }
+    }
+
+    void holdBeforeChange(Market market) {
+        if (state.hasRules(RulesVersion.V4) && state.computeOpenInterestLots(market) > 0) {
+            beginHold(true);
         }
     }
 
@@ -34,12 +43,18 @@ final class Solvency {
             return;
         }
         long limit = market.maxPriceTicks * 1_500_000_000;
-        market.drift = Math.clamp(Math.addExact(market.drift, nanoticks), -limit, limit);
+        long drift = Math.clamp(Math.addExact(market.drift, nanoticks), -limit, limit);
         market.scanDrift = Math.clamp(Math.addExact(market.scanDrift, nanoticks), -limit, limit);
-        if (Math.abs(isHolding ? market.scanDrift : market.drift)
-                > multiply(market.markTicks, market.getMinMarginPpm(), 200).longValueExact()) {
+        long moveSize = Math.abs(isHolding ? market.scanDrift : drift);
+        long marginPpm = market.getMinMarginPpm();
+        if (state.hasRules(RulesVersion.V4)) {
+            moveSize = Math.max(moveSize, Math.abs(market.scanDrift));
+            marginPpm = Math.min(marginPpm, 200_000);
+        }
+        if (moveSize > multiply(market.markTicks, marginPpm, 200).longValueExact()) {
             beginHold(true);
         }
+        market.drift = Math.clamp(Math.addExact(market.drift, nanoticks), -limit, limit);
     }
 
     void beginScan() {
@@ -52,6 +67,9 @@ final class Solvency {
             isHolding = false;
             gainOffsets.clear();
             state.markets.values().forEach(market -> market.drift = market.scanDrift);
+            state.markets.values().stream()
+                    .filter(market -> market.isLive(state.steadyMs))
+                    .forEach(market -> market.previousMarginPpm = 0);
         }
     }
 
@@ -71,11 +89,24 @@ final class Solvency {
         gainOffsets.merge(account.id, amount, Math::addExact);
     }
 
+    /** Must follow a positive insurance payment. */
+    void recordInsurance(Account account, long amount) {
+        if (isHolding) {
+            addGain(account, amount);
+            if (state.hasRules(RulesVersion.V4)) {
+                addGain(account, Math.min(0, account.computeEquity() - computeGain(account)));
+            }
+        }
+    }
+
     long computeHeldGain(Account account) {
-        long gain = account.getNonzeroPositions().stream()
+        return isHolding ? Math.max(0, computeGain(account)) : 0;
+    }
+
+    private long computeGain(Account account) {
+        return account.getNonzeroPositions().stream()
                 .mapToLong(position -> computeDriftValue(position.market, position.lots))
                 .reduce(gainOffsets.getOrDefault(account.id, 0L), Math::addExact);
-        return isHolding ? Math.max(0, gain) : 0;
     }
 
     long computeWithdrawable(Account account) {

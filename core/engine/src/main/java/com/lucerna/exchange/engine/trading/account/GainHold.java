@@ -16,9 +16,9 @@ import com.lucerna.exchange.protocol.Limits;
 /**
  * Keeps recent gains in the exchange while some account may be unable to pay the losses that fund them.
  *
- * <p>A hold begins with a large price move or a margin breach, and ends when a whole risk scan finds every deficit covered
- * by the insurance fund. Until then gains cannot be withdrawn, and {@code Haircut} can take from them. An account's gain
- * is the drift of its present positions plus an offset, which only fills during a hold have to update.
+ * <p>A hold begins before every event that can create a deficit, and ends when a whole risk scan finds every deficit
+ * covered by the insurance fund. Until then gains cannot be withdrawn, and {@code Haircut} can take from them. An account's
+ * gain is the drift of its present positions since the hold began plus an offset, which fills during the hold update.
  */
 public final class GainHold {
     private static final int NO_HOLD = 0;
@@ -26,6 +26,8 @@ public final class GainHold {
     private static final int UNTIL_NEXT_SCAN = 2;
     /** A drift of a fifth of the initial margin rate is large. The factor converts ppm of a tick to 10^-9 ticks. */
     private static final long LARGE_DRIFT_PER_MARGIN_PPM = 1_000 / 5;
+    /** Above this rate two small moves, which are relative to the changing mark, could exceed a maintenance margin. */
+    private static final int MAX_LARGE_DRIFT_MARGIN_PPM = 200_000;
     /** The mark spans 1 times the highest price, and the funding index 0.5 times. */
     private static final long MAX_DRIFT_PER_PRICE_TICK = 1_500_000_000;
 
@@ -53,6 +55,16 @@ public final class GainHold {
         raiseStage(UNTIL_NEXT_SCAN);
     }
 
+    /**
+     * Must precede a change of a market after which its positions may be far below their margin, so that any move can
+     * create a deficit. The caller requests a risk scan.
+     */
+    public void holdBeforeChange(Market market) {
+        if (MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0 && state.hasRules(RulesVersion.V4)) {
+            holdForNextScan();
+        }
+    }
+
     /** Records that a long lot of a writable market gains {@code nanoticks}. It must precede a change of the mark. */
     public void recordMove(Market market, long nanoticks) {
         long record = market.record;
@@ -60,12 +72,22 @@ public final class GainHold {
             return;
         }
         long limit = MarketRecord.MAX_PRICE_TICKS.get(record) * MAX_DRIFT_PER_PRICE_TICK;
-        MarketRecord.DRIFT.set(record, Math.clamp(MarketRecord.DRIFT.get(record) + nanoticks, -limit, limit));
         MarketRecord.SCAN_DRIFT.set(record, Math.clamp(MarketRecord.SCAN_DRIFT.get(record) + nanoticks, -limit, limit));
-        long drift = (isActive() ? MarketRecord.SCAN_DRIFT : MarketRecord.DRIFT).get(record);
-        if (Math.abs(drift) > LARGE_DRIFT_PER_MARGIN_PPM * market.getMinMarginPpm() * market.getMarkTicks()) {
+        long drift = Math.clamp(MarketRecord.DRIFT.get(record) + nanoticks, -limit, limit);
+        if ((!isActive() && isLargeDrift(market, drift))
+                || ((isActive() || state.hasRules(RulesVersion.V4))
+                        && isLargeDrift(market, MarketRecord.SCAN_DRIFT.get(record)))) {
             holdForNextScan();
         }
+        // The start of a hold has reset the drift.
+        MarketRecord.DRIFT.set(record, Math.clamp(MarketRecord.DRIFT.get(record) + nanoticks, -limit, limit));
+    }
+
+    private boolean isLargeDrift(Market market, long drift) {
+        int marginPpm = state.hasRules(RulesVersion.V4)
+                ? Math.min(market.getMinMarginPpm(), MAX_LARGE_DRIFT_MARGIN_PPM)
+                : market.getMinMarginPpm();
+        return Math.abs(drift) > LARGE_DRIFT_PER_MARGIN_PPM * marginPpm * market.getMarkTicks();
     }
 
     /** Records one party's side of a trade during a hold. */
@@ -75,6 +97,13 @@ public final class GainHold {
                 trade.computeEquityChange(side)
                         - fee
                         + computeDriftValue(trade.market, -Sides.getSign(side) * trade.lots));
+    }
+
+    /** Records an insurance payment during a hold. The part that covers a deficit from before the hold is no gain. */
+    void recordInsurance(long account, long payment, long newEquity) {
+        addOffset(
+                AccountRecord.ACCOUNT_ID.get(account),
+                state.hasRules(RulesVersion.V4) ? Math.min(payment, newEquity - computeGain(account)) : payment);
     }
 
     public void addOffset(int accountId, long amount) {
@@ -87,9 +116,10 @@ public final class GainHold {
 
     /** Returns the held gain of an existing account, which is 0 after a loss and outside a hold. */
     public long computeHeldGain(long account) {
-        if (!isActive()) {
-            return 0;
-        }
+        return isActive() ? Math.max(0, computeGain(account)) : 0;
+    }
+
+    private long computeGain(long account) {
         int accountId = AccountRecord.ACCOUNT_ID.get(account);
         long gain = getOffset(accountId);
         for (int marketId = 0;
@@ -98,7 +128,7 @@ public final class GainHold {
                     state.markets.getMarket(marketId),
                     PositionRecord.LOTS.get(accounts.getPosition(accountId, marketId)));
         }
-        return Math.max(0, gain);
+        return gain;
     }
 
     /** Returns the part of an account's equity that it may not withdraw. Accounts 0 and 1 keep what they may have to pay. */
@@ -128,10 +158,19 @@ public final class GainHold {
         GlobalRecord.HOLD_STAGE.set(global, NO_HOLD);
         for (Market market : state.markets.getListedMarkets()) {
             market.updateField(MarketRecord.DRIFT, MarketRecord.SCAN_DRIFT.get(market.record));
+            if (market.isLive(state.getSteadyMs())) {
+                market.updateField(MarketRecord.PREVIOUS_MARGIN_PPM, 0);
+            }
         }
     }
 
     private void raiseStage(int stage) {
+        if (!isActive() && state.hasRules(RulesVersion.V4)) {
+            // The offsets omit earlier fills, so the gains must omit earlier moves.
+            for (Market market : state.markets.getListedMarkets()) {
+                market.updateField(MarketRecord.DRIFT, 0);
+            }
+        }
         if (state.hasRules(RulesVersion.V3)) {
             GlobalRecord.HOLD_NUMBER.add(global, isActive() ? 0 : 1);
             GlobalRecord.HOLD_STAGE.set(global, Math.max(GlobalRecord.HOLD_STAGE.get(global), stage));

@@ -115,7 +115,8 @@ public final class Ledger {
         accounts.addCash(insuranceAccount, -payment);
         accounts.addCash(account, payment);
         if (hold.isActive()) {
-            hold.addOffset(AccountRecord.ACCOUNT_ID.get(account), payment);
+            margin.evaluateAccount(account);
+            hold.recordInsurance(account, payment, margin.equity);
         }
         events.emitBalanceEvent(account, marketId, BalanceReason.INSURANCE, payment);
         return payment;

@@ -81,6 +81,10 @@ public final class Funding {
         MarketRecord.NEXT_FUNDING_TIME_MS.set(
                 market.record,
                 intervalMs == 0 ? 0 : (RuleClocks.getLatestMs(state.global) / intervalMs + 1) * intervalMs);
+        clearSamples(market);
+    }
+
+    static void clearSamples(Market market) {
         MarketRecord.PREMIUM_SUM_PPB.set(market.record, 0);
         MarketRecord.PREMIUM_COUNT.set(market.record, 0);
     }
@@ -93,6 +97,7 @@ public final class Funding {
             return ResultCode.LIMIT_EXCEEDED;
         }
         for (Market market : markets) {
+            hold.holdBeforeChange(market);
             applyRate(market, ratePpb);
         }
         return ResultCode.OK;
@@ -135,7 +140,7 @@ public final class Funding {
                 + Math.clamp(INTEREST_PPB - premiumPpb, -MAX_INTEREST_ADJUSTMENT_PPB, MAX_INTEREST_ADJUSTMENT_PPB);
         long maxRatePpb = 1000L * MarketRecord.MAX_FUNDING_RATE_PPM.get(record);
         if (state.hasRules(RulesVersion.V3)) {
-            maxRatePpb = Math.min(maxRatePpb, 1000L * market.getMinMarginPpm() / MARGIN_PER_MAX_RATE);
+            maxRatePpb = Math.min(maxRatePpb, 1000L * market.getCapMarginPpm() / MARGIN_PER_MAX_RATE);
         }
         return Math.clamp(
                 periodRatePpb * MarketRecord.FUNDING_INTERVAL_MS.get(record) / RATE_PERIOD_MS, -maxRatePpb, maxRatePpb);

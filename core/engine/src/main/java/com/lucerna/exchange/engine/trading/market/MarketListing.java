@@ -25,8 +25,10 @@ public final class MarketListing {
 
     private final ExchangeState state;
     private final Funding funding;
+    private final PriceOracle oracle;
 
-    public MarketListing(ExchangeState state, Funding funding) {
+    public MarketListing(ExchangeState state, Funding funding, PriceOracle oracle) {
+        this.oracle = oracle;
         this.state = state;
         this.funding = funding;
     }
@@ -54,7 +56,9 @@ public final class MarketListing {
             MarketRecord.FUNDING_INTERVAL_MS.set(market.record, command.fundingIntervalMs());
             funding.restartInterval(market);
         }
+        int previousMarginPpm = market.getCapMarginPpm();
         state.markets.reloadParameters(market);
+        oracle.applyCaps(market, previousMarginPpm);
         state.requestRiskScan();
         return ResultCode.OK;
     }

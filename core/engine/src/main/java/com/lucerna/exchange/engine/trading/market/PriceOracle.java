@@ -70,17 +70,40 @@ public final class PriceOracle {
 
     /** Moves the mark of a writable market that has reopened to its index. */
     void unfreezeMark(Market market) {
+        hold.holdBeforeChange(market);
         moveMark(market, computeMarkTicks(market), true);
     }
 
-    /** Sets the index and the mark of a writable market, and drops its sources and its basis. 0 means no price. */
+    /** Sets the index and the mark of a writable market, and drops its sources and its samples. 0 means no price. */
     void fixPrice(Market market, int priceTicks) {
         while (MarketRecord.SOURCE_COUNT.get(market.record) > 0) {
             removeSource(market.record, 0);
         }
         MarketRecord.BASIS_MILLITICKS.set(market.record, 0);
         MarketRecord.INDEX_PRICE_TICKS.set(market.record, priceTicks);
+        if (state.hasRules(RulesVersion.V4)) {
+            Funding.clearSamples(market);
+        }
+        hold.holdBeforeChange(market);
         moveMark(market, priceTicks, true);
+    }
+
+    /** Applies the caps of a writable market's new parameters, so that no order trades at a mark beyond them. */
+    void applyCaps(Market market, int previousMarginPpm) {
+        if (!state.hasRules(RulesVersion.V4) || market.getMarkTicks() == 0) {
+            return;
+        }
+        hold.holdBeforeChange(market);
+        boolean hasPositions = MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0;
+        MarketRecord.PREVIOUS_MARGIN_PPM.set(market.record, hasPositions ? previousMarginPpm : 0);
+        long limit = MILLITICKS_PER_TICK * computeMaxBasisTicks(market);
+        MarketRecord.BASIS_MILLITICKS.set(
+                market.record, Math.clamp(MarketRecord.BASIS_MILLITICKS.get(market.record), -limit, limit));
+        int markTicks = computeMarkTicks(market);
+        if (markTicks != market.getMarkTicks() && !isMarkFrozen(market)) {
+            moveMark(market, markTicks, false);
+            events.emitPriceEvent(market);
+        }
     }
 
     public void dropSources(int keyId) {
@@ -138,18 +161,21 @@ public final class PriceOracle {
         if (markTicks != market.getMarkTicks() || !wasFresh) {
             state.requestRiskScan();
         }
+        if (!wasFresh) {
+            hold.holdBeforeChange(market);
+        }
         moveMark(market, markTicks, !wasFresh || OutageGrace.isActive(state));
         events.emitPriceEvent(market);
     }
 
     /** After a pause of liquidations any move can create a deficit, because accounts may be under their margin already. */
     private void moveMark(Market market, int markTicks, boolean isAfterPause) {
-        hold.recordMove(market, (markTicks - market.getMarkTicks()) * Arithmetic.BILLION);
         if (isAfterPause
                 && markTicks != market.getMarkTicks()
                 && MarketRecord.OPEN_INTEREST_LOTS.get(market.record) > 0) {
             hold.holdForNextScan();
         }
+        hold.recordMove(market, (markTicks - market.getMarkTicks()) * Arithmetic.BILLION);
         state.markets.setMarkTicks(market, markTicks);
     }
 
@@ -163,7 +189,7 @@ public final class PriceOracle {
     private long computeMaxBasisTicks(Market market) {
         int maxBasisPpm = MarketRecord.MAX_BASIS_PPM.get(market.record);
         if (state.hasRules(RulesVersion.V3)) {
-            maxBasisPpm = Math.min(maxBasisPpm, market.getMinMarginPpm() / MARGIN_PER_MAX_BASIS);
+            maxBasisPpm = Math.min(maxBasisPpm, market.getCapMarginPpm() / MARGIN_PER_MAX_BASIS);
         }
         return Arithmetic.scalePpmDown(MarketRecord.INDEX_PRICE_TICKS.get(market.record), maxBasisPpm);
     }

@@ -167,7 +167,12 @@ public final class RiskScan {
         long settledPosition =
                 state.markets.getSettlingMarkets().length == 0 ? Table.NO_RECORD : leaveSettlingMarkets(account);
         if (settledPosition != Table.NO_RECORD) {
-            return chargeOrder(liquidator.settlePosition(settledPosition));
+            boolean isBlocked = chargeOrder(liquidator.settlePosition(settledPosition));
+            if (isBlocked && state.hasRules(RulesVersion.V4)) {
+                margin.evaluateAccount(account);
+                haircut.recordEquity(margin.equity);
+            }
+            return isBlocked;
         }
         if (positionCount == 0 || margin.meetsMaintenanceMargin(account)) {
             if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
@@ -177,6 +182,10 @@ public final class RiskScan {
             return true;
         }
         if (OutageGrace.isActive(state) && margin.equity >= 0 && AccountRecord.IS_LIQUIDATING.get(account) == 0) {
+            if (state.hasRules(RulesVersion.V4)) {
+                // Any move can bankrupt the account. The end of the grace period requests the next scan.
+                hold.holdForNextScan();
+            }
             return true;
         }
         long position = liquidator.findLiquidatablePosition(account);
