@@ -73,7 +73,7 @@ public final class WebApiExtension implements GatewayExtension {
         var publicData = new SessionExecutor<>(
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,
-                group -> new PublicData(group, observerOptions, settings.maxStreams()));
+                group -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, group -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(

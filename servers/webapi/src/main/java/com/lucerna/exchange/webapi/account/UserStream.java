@@ -1,10 +1,8 @@
 package com.lucerna.exchange.webapi.account;
 
 import com.lucerna.exchange.client.OrderState;
-import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BalanceEventDecoder;
-import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns an account's events into the user data stream, and remembers its recently closed orders. */
-public final class UserStream implements SessionListener {
+public final class UserStream {
     private static final int MAX_CLOSED_ORDERS = 1_000;
 
     /** The event's name for each field of an order and of an algo order. */
@@ -71,7 +69,7 @@ public final class UserStream implements SessionListener {
     private final Long2ObjectHashMap<List<Fill>> fillsByOrder = new Long2ObjectHashMap<>();
     private final ArrayDeque<OrderState> closedOrders = new ArrayDeque<>();
     private final Long2ObjectHashMap<CompletableFuture<OrderState>> closeWaiters = new Long2ObjectHashMap<>();
-    private final CompletableFuture<Boolean> firstSubscription = new CompletableFuture<>();
+
     private final MarketCatalog catalog;
     private final String quoteAsset;
     private final EpochClock clock;
@@ -87,11 +85,6 @@ public final class UserStream implements SessionListener {
 
     public UserSubscribers getSubscribers() {
         return subscribers;
-    }
-
-    /** Returns whether the key may read the stream, once that is known. */
-    CompletableFuture<Boolean> getFirstSubscription() {
-        return firstSubscription;
     }
 
     public Optional<OrderState> findClosedOrder(long orderId, String clientOrderId) {
@@ -112,24 +105,13 @@ public final class UserStream implements SessionListener {
         closeWaiters.remove(orderId);
     }
 
-    @Override
-    public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
-        firstSubscription.complete(isAccepted);
-    }
-
-    @Override
-    public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+    /** Closes the streams, because they would miss events. */
+    void interruptStreams(String reason) {
         fillsByOrder.clear();
-        subscribers.closeAll("account events were missed");
+        subscribers.closeAll(reason);
     }
 
-    @Override
-    public void onFailure(String reason) {
-        subscribers.closeAll("the session has ended");
-    }
-
-    @Override
-    public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+    void handleEvent(int templateId, DirectBuffer buffer, int offset, int length) {
         var event = new UnsafeBuffer(new byte[length]);
         event.putBytes(0, buffer, offset, length);
         switch (templateId) {

@@ -4,8 +4,6 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.client.SessionOptions;
-import com.lucerna.exchange.protocol.sbe.FeedKind;
-import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.session.CallTimeouts;
 import java.util.Optional;
@@ -26,6 +24,7 @@ public final class WebAccount {
     private final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
 
     private final CallTimeouts timeouts;
+    private final AccountFeed feed;
 
     // AccountSessions
     CompletableFuture<Boolean> lastStart = CompletableFuture.completedFuture(true);
@@ -37,8 +36,8 @@ public final class WebAccount {
         this.keyId = options.apiKey().keyId();
         this.stream = stream;
         this.unknownPlacements = new UnknownPlacements(group);
-        this.session = new AsyncSession(group, options, stream);
-        session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+        this.feed = new AccountFeed(group, options, stream);
+        this.session = feed.session;
     }
 
     CompletableFuture<Integer> waitForLogin() {
@@ -51,12 +50,7 @@ public final class WebAccount {
 
     /** Returns the user data stream once it runs, or fails if the key may not read it. */
     public CompletableFuture<UserStream> waitForStream() {
-        return timeouts.limitWait(stream.getFirstSubscription()).thenApply(isAccepted -> {
-            if (!isAccepted) {
-                throw ApiException.fromResultCode(ResultCode.NOT_PERMITTED);
-            }
-            return stream;
-        });
+        return timeouts.limitWait(feed.waitForStart()).thenApply(_ -> stream);
     }
 
     boolean isClosed() {
@@ -79,7 +73,7 @@ public final class WebAccount {
 
     /** Returns an order that has just closed, from its last event, or nothing if that does not arrive in time. */
     public CompletableFuture<Optional<OrderState>> waitForClosedOrder(long orderId) {
-        if (!stream.getFirstSubscription().getNow(true)) {
+        if (feed.isRejected()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return timeouts.limitWait(stream.waitForClose(orderId)).handle((order, _) -> {

@@ -94,6 +94,10 @@ public final class ApiException extends RuntimeException {
         return new ApiException(code, resultCode.name());
     }
 
+    public int getCode() {
+        return code;
+    }
+
     public int getHttpStatus() {
         return switch (code) {
             case UNKNOWN -> 500;

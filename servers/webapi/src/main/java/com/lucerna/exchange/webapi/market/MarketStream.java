@@ -2,9 +2,8 @@ package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.Depth;
-import com.lucerna.exchange.client.ExchangeSession;
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import com.lucerna.exchange.webapi.call.Json;
@@ -20,12 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochClock;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The public WebSocket streams of one market, fed by one subscription to each of its feeds. */
 final class MarketStream {
     static final int DEPTH_LEVEL_COUNT = 200;
-    private static final int DEPTH_INTERVAL_MS = 100;
 
     private static final Map<Topic, Integer> PARTIAL_LEVEL_COUNTS =
             Map.of(Topic.DEPTH_5, 5, Topic.DEPTH_10, 10, Topic.DEPTH_20, 20);
@@ -52,14 +51,16 @@ final class MarketStream {
 
     private final Map<Topic, Set<Subscriber>> subscribers = new EnumMap<>(Topic.class);
     private final TradeEventDecoder trade = new TradeEventDecoder();
-    private final ExchangeSession session;
+    private final MarketFeeds feeds;
+    private final EpochClock clock;
     private final MarketCatalog catalog;
     private final int marketId;
     private final SharedRead<Depth> depthRead;
     private Depth lastDepth;
 
-    MarketStream(AsyncSession session, MarketCatalog catalog, int marketId) {
-        this.session = session.getSession();
+    MarketStream(AsyncSession session, MarketCatalog catalog, int marketId, EpochClock clock) {
+        this.feeds = new MarketFeeds(session, catalog, marketId, this::closeSubscribers);
+        this.clock = clock;
         this.depthRead = new SharedRead<>(
                 () -> session.readDepth(marketId, DEPTH_LEVEL_COUNT).thenApply(this::advanceDepth));
         this.catalog = catalog;
@@ -71,24 +72,20 @@ final class MarketStream {
         return depthRead.readValue();
     }
 
-    void addSubscriber(Topic topic, Subscriber subscriber) {
-        if (!isSourceUsed(topic.source)) {
-            switch (topic.source) {
-                case DEPTH -> session.subscribeDepth(marketId, DEPTH_LEVEL_COUNT, DEPTH_INTERVAL_MS);
-                case TRADES -> session.subscribe(FeedKind.MARKET, marketId, 0);
-                case TIMER -> {}
-            }
-        }
+    MarketFeeds getFeeds() {
+        return feeds;
+    }
+
+    /** Completes once the topic's source runs. */
+    CompletableFuture<Void> addSubscriber(Topic topic, Subscriber subscriber) {
         subscribers.computeIfAbsent(topic, _ -> new LinkedHashSet<>()).add(subscriber);
+        return feeds.startSource(topic.source);
     }
 
     void removeSubscriber(Topic topic, Subscriber subscriber) {
         Set<Subscriber> topicSubscribers = subscribers.get(topic);
         if (topicSubscribers != null && topicSubscribers.remove(subscriber) && topicSubscribers.isEmpty()) {
             subscribers.remove(topic);
-            if (topic.source != Topic.Source.TIMER && !isSourceUsed(topic.source)) {
-                session.unsubscribe(topic.source == Topic.Source.DEPTH ? FeedKind.DEPTH : FeedKind.MARKET, marketId);
-            }
         }
     }
 
@@ -128,7 +125,7 @@ final class MarketStream {
         publish(
                 Topic.BOOK_TICKER,
                 "bookTicker",
-                event -> event.put("T", session.getLogTimeMs())
+                event -> event.put("T", clock.time())
                         .put("u", depth.sequence())
                         .put("b", market.formatPrice(bid.priceTicks()))
                         .put("B", market.formatQuantity(bid.lots()))
@@ -138,7 +135,7 @@ final class MarketStream {
 
     /** The range starts at the previous state, so that a snapshot of that state has {@code U <= lastUpdateId <= u}. */
     private ObjectNode addUpdateIds(ObjectNode event, Depth previous, Depth depth) {
-        return event.put("T", session.getLogTimeMs())
+        return event.put("T", clock.time())
                 .put("U", previous.sequence())
                 .put("u", depth.sequence())
                 .put("pu", previous.sequence());
@@ -157,6 +154,7 @@ final class MarketStream {
     }
 
     void handleMarketEvent(int templateId, DirectBuffer buffer, int offset) {
+        feeds.recordEvent(Topic.Source.TRADES, StreamEvents.getSequence(buffer, offset));
         if (templateId == TradeEventDecoder.TEMPLATE_ID) {
             Messages.wrapDecoder(trade, buffer, offset);
             publish(Topic.TRADE, "trade", event -> addTradeFields(event).put("t", trade.sequence()));
@@ -171,6 +169,7 @@ final class MarketStream {
     }
 
     void publishState(Market market, TradeStatistics statistics) {
+        feeds.recordEvent(Topic.Source.TIMER, market.state().sequence());
         publish(
                 Topic.MARK_PRICE,
                 "markPriceUpdate",
@@ -179,7 +178,7 @@ final class MarketStream {
                         .put("r", market.formatFundingRate())
                         .put("T", market.state().nextFundingTimeMs()));
         if (subscribers.containsKey(Topic.TICKER) || subscribers.containsKey(Topic.MINI_TICKER)) {
-            ObjectNode ticker = statistics.formatTicker(market, session.getLogTimeMs());
+            ObjectNode ticker = statistics.formatTicker(market, clock.time());
             publish(Topic.MINI_TICKER, "24hrMiniTicker", event -> Json.copyFields(ticker, event, MINI_TICKER_FIELDS));
             publish(Topic.TICKER, "24hrTicker", event -> {
                 Json.copyFields(ticker, event, MINI_TICKER_FIELDS);
@@ -198,9 +197,15 @@ final class MarketStream {
 
     /** The Binance format cannot mark missing trades, so their subscribers are disconnected. */
     void handleGap() {
-        for (Topic topic : List.of(Topic.TRADE, Topic.AGGREGATE_TRADE)) {
-            subscribers.getOrDefault(topic, Set.of()).forEach(subscriber -> subscriber.close("trades were missed"));
-        }
+        feeds.stopSource(Topic.Source.TRADES, "trades were missed");
+    }
+
+    private void closeSubscribers(Topic.Source source, String reason) {
+        subscribers.entrySet().stream()
+                .filter(entry -> entry.getKey().source == source)
+                .flatMap(entry -> entry.getValue().stream())
+                .toList()
+                .forEach(subscriber -> subscriber.close(reason));
     }
 
     private void publish(Topic topic, String eventName, Consumer<ObjectNode> fieldSetter) {
@@ -208,7 +213,7 @@ final class MarketStream {
         if (topicSubscribers != null) {
             ObjectNode event = Json.createObject()
                     .put("e", eventName)
-                    .put("E", session.getLogTimeMs())
+                    .put("E", clock.time())
                     .put("s", catalog.getMarket(marketId).getSymbol());
             fieldSetter.accept(event);
             byte[] json = Json.toBytes(event);

@@ -5,11 +5,14 @@ import com.lucerna.exchange.client.SessionGroup;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Subscriber;
+import com.lucerna.exchange.webapi.session.FeedMonitor;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.EpochClock;
 
 /** The public streams of all markets, and each source's share of them. */
 public final class MarketStreams {
@@ -23,6 +26,7 @@ public final class MarketStreams {
     private final AsyncSession session;
     private final MarketCatalog catalog;
     private final IntFunction<TradeStatistics> statistics;
+    private final EpochClock clock;
     private final SourceQuota<Subscriber> quota;
 
     MarketStreams(
@@ -30,42 +34,49 @@ public final class MarketStreams {
             AsyncSession session,
             MarketCatalog catalog,
             IntFunction<TradeStatistics> statistics,
-            int maxStreams) {
+            int maxStreams,
+            EpochClock clock) {
+        this.clock = clock;
         this.group = group;
         this.session = session;
         this.catalog = catalog;
         this.statistics = statistics;
         quota = new SourceQuota<>(maxStreams);
+        group.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkSources);
         group.scheduleTask(TIMER_PERIOD_MS, this::publishStates);
     }
 
     MarketStream getStream(int marketId) {
-        return streamsByMarket.computeIfAbsent(marketId, _ -> new MarketStream(session, catalog, marketId));
+        return streamsByMarket.computeIfAbsent(marketId, _ -> new MarketStream(session, catalog, marketId, clock));
     }
 
-    /** Starts the stream {@code streamName}, and charges it to {@code source}. */
+    /** Starts the stream {@code streamName}, charges it to {@code source}, and completes once it runs. */
     public CompletableFuture<Void> addSubscriber(String streamName, Object source, Subscriber subscriber) {
         Topic topic = Topic.parse(streamName);
         return catalog.resolveMarket(streamName.substring(0, streamName.indexOf('@')))
-                .thenAccept(market -> {
-                    if (subscriber.isActive()) {
-                        addSubscription(source, subscriber, new Subscription(getStream(market.getId()), topic));
+                .thenCompose(market -> subscriber.isActive()
+                        ? addSubscription(source, subscriber, new Subscription(getStream(market.getId()), topic))
+                        : CompletableFuture.allOf())
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        removeSubscriber(subscriber);
                     }
                 });
     }
 
-    private void addSubscription(Object source, Subscriber subscriber, Subscription subscription) {
+    private CompletableFuture<Void> addSubscription(Object source, Subscriber subscriber, Subscription subscription) {
         Subscriber evicted = quota.addItem(source, subscriber);
         if (subscriber.equals(evicted)) {
             throw new ApiException(
                     ApiException.TOO_MANY_REQUESTS, "This address or API key has its share of max_streams.");
         }
         subscriptions.put(subscriber, subscription);
-        subscription.stream().addSubscriber(subscription.topic(), subscriber);
+
         if (evicted != null) {
             removeSubscriber(evicted);
             evicted.close("this address or API key has more than its share of max_streams");
         }
+        return subscription.stream().addSubscriber(subscription.topic(), subscriber);
     }
 
     public void removeSubscriber(Subscriber subscriber) {
@@ -74,6 +85,12 @@ public final class MarketStreams {
             quota.removeItem(subscriber);
             subscription.stream().removeSubscriber(subscription.topic(), subscriber);
         }
+    }
+
+    private void checkSources() {
+        group.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkSources);
+        List.copyOf(streamsByMarket.values())
+                .forEach(stream -> stream.getFeeds().checkSources(stream::isSourceUsed));
     }
 
     /** Each event comes from a new read, so the streams pause while the exchange cannot answer. */

@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochClock;
 
 /** An observer's session, and what the gateway keeps from it: markets, public streams and tickers. */
 public final class PublicData implements SessionListener {
@@ -20,11 +21,11 @@ public final class PublicData implements SessionListener {
     private final Tickers tickers;
     private final MarketStreams streams;
 
-    public PublicData(SessionGroup group, SessionOptions options, int maxStreams) {
+    public PublicData(SessionGroup group, SessionOptions options, int maxStreams, EpochClock clock) {
 
         this.session = new AsyncSession(group, options, this);
         this.catalog = new MarketCatalog(session);
-        this.streams = new MarketStreams(group, session, catalog, this::getStatistics, maxStreams);
+        this.streams = new MarketStreams(group, session, catalog, this::getStatistics, maxStreams, clock);
         this.tickers = new Tickers(session, catalog);
         session.getSession().subscribe(FeedKind.FILLS, 0, 1);
     }
@@ -51,11 +52,20 @@ public final class PublicData implements SessionListener {
             case FILLS -> tickers.addFill(Messages.wrapDecoder(fill, buffer, offset));
             case DEPTH -> {
                 Depth depth = Depth.decode(buffer, offset);
-                streams.getStream(depth.marketId()).advanceDepth(depth);
+                MarketStream stream = streams.getStream(depth.marketId());
+                stream.getFeeds().recordEvent(Topic.Source.DEPTH, depth.sequence());
+                stream.advanceDepth(depth);
             }
             default ->
                 streams.getStream(StreamEvents.getMarketId(buffer, offset))
                         .handleMarketEvent(templateId, buffer, offset);
+        }
+    }
+
+    @Override
+    public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+        if (feed != FeedKind.FILLS) {
+            streams.getStream(marketId).getFeeds().handleSubscription(feed, isAccepted);
         }
     }
 

@@ -19,9 +19,11 @@ import io.netty.util.ReferenceCountUtil;
 final class UpgradeHandler extends ChannelInboundHandlerAdapter {
     private final EventLoopGroup streamLoops;
     private final RestHandler restHandler;
+    private final WebSocketHandler webSocketHandler;
     private boolean isMoving;
 
-    UpgradeHandler(EventLoopGroup streamLoops, RestHandler restHandler) {
+    UpgradeHandler(EventLoopGroup streamLoops, RestHandler restHandler, WebSocketHandler webSocketHandler) {
+        this.webSocketHandler = webSocketHandler;
         this.restHandler = restHandler;
         this.streamLoops = streamLoops;
     }
@@ -65,7 +67,18 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         });
     }
 
+    /** Status 101 is the only confirmation of the streams in a URL, so it waits until they run. */
     private void upgradeConnection(ChannelHandlerContext context, FullHttpRequest request) {
+        webSocketHandler
+                .startUrlStreams(request.uri())
+                .thenRunAsync(() -> startHandshake(context, request), context.executor());
+    }
+
+    private void startHandshake(ChannelHandlerContext context, FullHttpRequest request) {
+        if (!context.channel().isOpen()) {
+            request.release();
+            return;
+        }
         var config = WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath("/")
                 .checkStartsWith(true)

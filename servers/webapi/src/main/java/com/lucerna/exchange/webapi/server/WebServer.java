@@ -56,6 +56,7 @@ public final class WebServer implements AutoCloseable {
 
     private void addHandlers(Channel channel, SslContext tls, WebApi api, Caller caller) {
         var restHandler = new RestHandler(api, caller);
+        var webSocketHandler = new WebSocketHandler(api, caller, channel);
         channel.pipeline()
                 .addLast(
                         caller.getInput(),
@@ -72,9 +73,9 @@ public final class WebServer implements AutoCloseable {
                         new RequestAggregator(restHandler),
                         // After the aggregator, so that a request that trickles in does not count as activity.
                         new IdleStateHandler(IDLE_TIMEOUT_S, 0, 0),
-                        new UpgradeHandler(streamLoops, restHandler),
+                        new UpgradeHandler(streamLoops, restHandler, webSocketHandler),
                         restHandler,
-                        new WebSocketHandler(api, caller, channel));
+                        webSocketHandler);
     }
 
     @Override

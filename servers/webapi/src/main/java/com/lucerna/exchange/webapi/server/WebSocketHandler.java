@@ -30,7 +30,6 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     private final WebSocketOutput output;
     private final ConnectionStreams streams;
     private final PendingCalls pendingCalls;
-    private boolean isUpgraded;
 
     WebSocketHandler(WebApi api, Caller caller, Channel channel) {
         this.api = api;
@@ -42,22 +41,24 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof HandshakeComplete handshake) {
-            isUpgraded = true;
-            streams.setMarketStreamsAllowed(!StreamUrl.isForCalls(handshake.requestUri()));
-            caller.startCall(() -> openStreams(StreamUrl.parse(handshake.requestUri())))
-                    .exceptionally(failure -> {
-                        output.close(
-                                String.valueOf(ApiException.fromFailure(failure).getMessage()));
-                        return null;
-                    });
+        if (event instanceof HandshakeComplete) {
+            output.completeUpgrade();
         } else if (event instanceof IdleStateEvent idle) {
-            if (isUpgraded && idle.isFirst()) {
+            if (output.isUpgraded() && idle.isFirst()) {
                 context.channel().writeAndFlush(new PingWebSocketFrame());
             } else {
                 context.channel().close();
             }
         }
+    }
+
+    /** Completes once the streams that the URL names run. If one cannot, the connection closes after its handshake. */
+    CompletableFuture<Void> startUrlStreams(String requestUri) {
+        streams.setMarketStreamsAllowed(!StreamUrl.isForCalls(requestUri));
+        return caller.startCall(() -> openStreams(StreamUrl.parse(requestUri))).exceptionally(failure -> {
+            output.close(String.valueOf(ApiException.fromFailure(failure).getMessage()));
+            return null;
+        });
     }
 
     private CompletableFuture<Void> openStreams(StreamUrl url) {

@@ -77,7 +77,7 @@ final class WebFixture implements AutoCloseable {
         var publicData = new SessionExecutor<>(
                 loops.next(),
                 network::createClientNetwork,
-                group -> new PublicData(group, observerOptions, settings.maxStreams()));
+                group -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
         var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, group -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(

@@ -1,0 +1,90 @@
+package com.lucerna.exchange.webapi.account;
+
+import com.lucerna.exchange.client.AccountState;
+import com.lucerna.exchange.client.AsyncSession;
+import com.lucerna.exchange.client.SessionGroup;
+import com.lucerna.exchange.client.SessionListener;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.client.stream.StreamEvents;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.session.FeedMonitor;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
+
+/** A session's subscription to its account's events. It closes the user data streams whenever they could miss one. */
+final class AccountFeed implements SessionListener {
+    final AsyncSession session;
+    private final UserStream stream;
+    private FeedMonitor monitor = createMonitor();
+    private boolean isRejected;
+
+    AccountFeed(SessionGroup group, SessionOptions options, UserStream stream) {
+        this.stream = stream;
+        session = new AsyncSession(group, options, this);
+        subscribeToEvents();
+        session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
+    }
+
+    /** Completes once the subscription runs. A rejected one is tried again, because the account's budget may have been spent. */
+    CompletableFuture<Void> waitForStart() {
+        if (isRejected) {
+            subscribeToEvents();
+        }
+        return monitor.waitForStart();
+    }
+
+    boolean isRejected() {
+        return isRejected;
+    }
+
+    private FeedMonitor createMonitor() {
+        return new FeedMonitor(() -> session.readAccount().thenApply(AccountState::sequence));
+    }
+
+    private void subscribeToEvents() {
+        isRejected = false;
+        monitor = createMonitor();
+        session.getSession().subscribe(FeedKind.ACCOUNT, 0, 0);
+    }
+
+    private void checkStall() {
+        session.scheduleTask(FeedMonitor.CHECK_PERIOD_MS, this::checkStall);
+        if (stream.getSubscribers().isEmpty()) {
+            monitor.recordProgress();
+        } else if (monitor.checkStall()) {
+            stream.interruptStreams("the account's events have stalled at this gateway");
+            subscribeToEvents();
+        }
+    }
+
+    @Override
+    public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+        isRejected = !isAccepted;
+        if (isAccepted) {
+            monitor.confirmStart();
+        } else if (!monitor.failStart(ApiException.fromResultCode(ResultCode.NOT_PERMITTED))) {
+            stream.interruptStreams("the subscription to the account's events has ended");
+        }
+    }
+
+    @Override
+    public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+        monitor.recordEvent(StreamEvents.getSequence(buffer, offset));
+        stream.handleEvent(templateId, buffer, offset, length);
+    }
+
+    @Override
+    public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+        stream.interruptStreams("account events were missed");
+        // The missed events will never be delivered, so they must not count as a stall.
+        monitor = createMonitor();
+        monitor.confirmStart();
+    }
+
+    @Override
+    public void onFailure(String reason) {
+        stream.interruptStreams("the session has ended");
+    }
+}
