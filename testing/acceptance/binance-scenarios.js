@@ -83,7 +83,7 @@ test("answers the calls of a starting bot, and refuses the modes that do not exi
   assert.equal(Number(info.symbols[0].filters.find(({ filterType }) => filterType === "MIN_NOTIONAL").notional), 1e-5);
   const [bracket] = (await maker.callRest("notionalAndLeverageBrackets", { symbol })).brackets;
   assert.equal(
-    (await maker.callRest("changeInitialLeverage", { symbol, leverage: 2 })).leverage,
+    (await maker.callRest("changeInitialLeverage", { symbol, leverage: bracket.initialLeverage })).leverage,
     bracket.initialLeverage,
   );
   assert.equal((await maker.callRest("changeMarginType", { symbol, marginType: "CROSSED" })).code, 200);
@@ -94,6 +94,7 @@ test("answers the calls of a starting bot, and refuses the modes that do not exi
   const account = await maker.callRest("accountInformationV2");
   assert.deepEqual([Number(account.availableBalance), account.positions[0].positionAmt], [10_000, "0.000"]);
 
+  await assert.rejects(maker.callRest("changeInitialLeverage", { symbol, leverage: 2 }), { code: -4028 });
   await assert.rejects(maker.callRest("changeInitialLeverage", { symbol, leverage: 1_001 }), { code: -4028 });
   await assert.rejects(maker.callRest("changeMarginType", { symbol, marginType: "ISOLATED" }), { code: -1130 });
   await assert.rejects(maker.callRest("changePositionMode", { dualSidePosition: "true" }), { code: -1130 });

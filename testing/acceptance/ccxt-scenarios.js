@@ -135,7 +135,8 @@ test("enters orders over WebSocket", async () => {
 });
 
 test("runs the start-up calls of a bot, and places and cancels a stop", async () => {
-  await taker.setLeverage(5, SYMBOL);
+  await assert.rejects(taker.setLeverage(5, SYMBOL), hasCode(-4028));
+  await taker.setLeverage((await taker.fetchLeverage(SYMBOL)).longLeverage, SYMBOL);
   await taker.setMarginMode("cross", SYMBOL);
   assert.equal((await taker.fetchPositionMode(SYMBOL)).hedged, false);
   assert.equal((await taker.fetchTradingFee(SYMBOL)).taker, 0.0005);

@@ -4,9 +4,12 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiCall;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.session.CallSequencer;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -26,6 +29,7 @@ public final class Caller {
     private final Channel channel;
     private final Authenticator authenticator;
     private final InputGate input;
+    private final Map<Integer, CallSequencer> sequencersByKeyId = new HashMap<>();
     private Object source;
     private boolean hasKey;
 
@@ -49,6 +53,10 @@ public final class Caller {
 
     public InputGate getInput() {
         return input;
+    }
+
+    public CallSequencer getSequencer(ApiKey key) {
+        return sequencersByKeyId.computeIfAbsent(key.keyId(), _ -> new CallSequencer());
     }
 
     public long getHistoryId() {

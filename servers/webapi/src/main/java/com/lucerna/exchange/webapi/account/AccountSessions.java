@@ -3,9 +3,12 @@ package com.lucerna.exchange.webapi.account;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
+import com.lucerna.exchange.webapi.session.CallSequencer;
+import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.EpochClock;
@@ -35,17 +38,40 @@ public final class AccountSessions {
         return catalog;
     }
 
-    /** Starts {@code call} once the key is logged in, {@code symbol} is cached, and its earlier calls have started. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The outer future marks the start, and the inner one is returned.
+    /** Starts {@code call} once the key is logged in and {@code symbol} is cached. */
     public <T> CompletableFuture<T> startCall(
             ApiKey key, String symbol, Function<WebAccount, CompletableFuture<T>> call) {
         WebAccount account = openAccount(key);
+        return prepareCall(account, symbol).thenCompose(_ -> call.apply(account));
+    }
+
+    /** As {@link #startCall}, for a call that reads. It also waits for the results of the earlier calls of {@code sequencer}. */
+    public <T> CompletableFuture<T> startRead(
+            ApiKey key, CallSequencer sequencer, String symbol, Function<WebAccount, CompletableFuture<T>> call) {
+        WebAccount account = openAccount(key);
+        Ticket ticket = sequencer.addCall(account.timeouts);
+        ticket.release();
+        return prepareCall(account, symbol)
+                .thenCompose(_ -> ticket.waitForEarlierResults())
+                .thenCompose(_ -> call.apply(account));
+    }
+
+    /** As {@link #startCall}, for a call that submits commands through its ticket. */
+    public <T> CompletableFuture<T> startCommand(
+            ApiKey key,
+            CallSequencer sequencer,
+            String symbol,
+            BiFunction<WebAccount, Ticket, CompletableFuture<T>> call) {
+        WebAccount account = openAccount(key);
+        Ticket ticket = sequencer.addCall(account.timeouts);
+        return prepareCall(account, symbol)
+                .thenCompose(_ -> call.apply(account, ticket))
+                .whenComplete((_, _) -> ticket.release());
+    }
+
+    private CompletableFuture<?> prepareCall(WebAccount account, String symbol) {
         CompletableFuture<?> prefetch = catalog.prefetchMarket(symbol);
-        CompletableFuture<CompletableFuture<T>> started = CompletableFuture.allOf(
-                        account.lastStart, account.waitForLogin().thenCompose(_ -> prefetch))
-                .thenApply(_ -> call.apply(account));
-        account.lastStart = started.handle((_, _) -> true);
-        return started.thenCompose(Function.identity());
+        return account.waitForLogin().thenCompose(_ -> prefetch);
     }
 
     private WebAccount openAccount(ApiKey key) {

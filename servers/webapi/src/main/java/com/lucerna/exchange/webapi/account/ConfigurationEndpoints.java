@@ -37,14 +37,16 @@ public final class ConfigurationEndpoints {
                 .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "success"));
     }
 
-    /** Accepts a leverage that the market allows. The reply has the leverage in force, which no call changes. */
+    /** Succeeds only for the leverage in force, which no call changes. */
     public CompletableFuture<JsonNode> setLeverage(WebAccount account, Parameters parameters) {
         long leverage = parameters.getLong("leverage");
         return readMarket(account, parameters).thenApply(market -> {
             int maxLeverage = new MarginBrackets(market).getMaxLeverage();
-            if (leverage < 1 || leverage > maxLeverage) {
+            if (leverage != maxLeverage) {
                 throw new ApiException(
-                        ApiException.BAD_LEVERAGE, "leverage=" + leverage + " is not from 1 to " + maxLeverage + ".");
+                        ApiException.BAD_LEVERAGE,
+                        "leverage=" + leverage + " cannot be set: every account has leverage=" + maxLeverage
+                                + " in this market.");
             }
             return formatConfiguration(market);
         });

@@ -19,15 +19,16 @@ public final class WebAccount {
     public final AsyncSession session;
     public final UserStream stream;
     public final UnknownPlacements unknownPlacements;
+    public final PlacedOrders placedOrders = new PlacedOrders();
 
     /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
     private final Semaphore listPermits = new Semaphore(MAX_CONCURRENT_LISTS);
 
-    private final CallTimeouts timeouts;
+    final CallTimeouts timeouts;
     private final AccountFeed feed;
 
     // AccountSessions
-    CompletableFuture<Boolean> lastStart = CompletableFuture.completedFuture(true);
+
     long createTimeMs;
     long lastUseMs;
 

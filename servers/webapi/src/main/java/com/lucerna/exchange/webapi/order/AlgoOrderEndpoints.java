@@ -10,9 +10,11 @@ import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
+import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** Binance's calls for conditional orders. Here they are a second view of the orders that have a trigger. */
@@ -25,8 +27,8 @@ public final class AlgoOrderEndpoints {
         this.orders = orders;
     }
 
-    public CompletableFuture<JsonNode> placeOrder(WebAccount account, Parameters parameters) {
-        return orders.placeOrder(account, parameters, OrderParser.Dialect.ALGO_ORDER)
+    public CompletableFuture<JsonNode> placeOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        return orders.placeOrder(account, ticket, parameters, OrderParser.Dialect.ALGO_ORDER)
                 .thenApply(this::formatOrder);
     }
 
@@ -44,10 +46,15 @@ public final class AlgoOrderEndpoints {
                 OrderFormat::formatAlgoOrder);
     }
 
-    public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Parameters parameters) {
-        return readOrder(account, parameters)
-                .thenCompose(order -> OrderResults.executeCommand(
-                                account, new Commands().cancelOrder(order.orderId(), ""))
+    public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        return OrderTargets.readTarget(
+                        account,
+                        ticket,
+                        parameters.getLong("algoId", 0),
+                        getClientAlgoId(parameters),
+                        createFilter(parameters))
+                .thenCompose(order -> ticket.submitInOrder(() ->
+                                OrderResults.executeCommand(account, new Commands().cancelOrder(order.orderId(), "")))
                         .thenApply(_ -> Json.createObject()
                                 .put("algoId", order.orderId())
                                 .put("clientAlgoId", order.clientOrderId())
@@ -56,13 +63,14 @@ public final class AlgoOrderEndpoints {
     }
 
     /** Each order takes a cancel of its own. One that has closed meanwhile is no failure. */
-    public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Parameters parameters) {
+    public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
-        return account.limitLists(() -> orders.readOpenOrders(account, scope))
-                .thenCompose(open -> OrderResults.collectAll(open.stream()
+        return ticket.waitForEarlierResults()
+                .thenCompose(_ -> account.limitLists(() -> orders.readOpenOrders(account, scope)))
+                .thenCompose(open -> ticket.submitInOrder(() -> OrderResults.collectAll(open.stream()
                         .filter(AlgoOrderEndpoints::isUntriggered)
                         .map(order -> tryCancel(account, order))
-                        .toList()))
+                        .toList())))
                 .thenApply(outcomes -> {
                     int failureCount = Collections.frequency(outcomes, false);
                     if (failureCount > 0) {
@@ -84,13 +92,21 @@ public final class AlgoOrderEndpoints {
                 .handle((result, _) -> result != null && (result.isOk() || result.code() == ResultCode.ORDER_NOT_OPEN));
     }
 
-    private static CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {
-        long orderId = parameters.getLong("algoId", 0);
+    private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {
         return OrderEndpoints.findOrder(
-                account,
-                orderId,
-                orderId == 0 ? parameters.getText("clientAlgoId") : "",
-                order -> order.triggerPriceTicks() != 0);
+                account, parameters.getLong("algoId", 0), getClientAlgoId(parameters), createFilter(parameters));
+    }
+
+    private static String getClientAlgoId(Parameters parameters) {
+        return parameters.getLong("algoId", 0) == 0 ? parameters.getText("clientAlgoId") : "";
+    }
+
+    /** Selects the orders with a trigger, in the market {@code symbol} if the call names one. */
+    private Predicate<OrderState> createFilter(Parameters parameters) {
+        int marketId = parameters.has("symbol")
+                ? catalog.getMarket(parameters.getText("symbol")).getId()
+                : 0;
+        return order -> order.triggerPriceTicks() != 0 && (marketId == 0 || order.marketId() == marketId);
     }
 
     private static boolean isUntriggered(OrderState order) {

@@ -18,6 +18,7 @@ import com.lucerna.exchange.webapi.history.HistoryWindow;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.order.OrderParser.Dialect;
+import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,19 +43,21 @@ public final class OrderEndpoints {
         this.catalog = catalog;
     }
 
-    public CompletableFuture<JsonNode> placeOrder(WebAccount account, Parameters parameters) {
-        return placeOrder(account, parameters, Dialect.ORDER).thenApply(this::formatOrder);
+    public CompletableFuture<JsonNode> placeOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        return placeOrder(account, ticket, parameters, Dialect.ORDER).thenApply(this::formatOrder);
     }
 
-    CompletableFuture<OrderState> placeOrder(WebAccount account, Parameters parameters, Dialect dialect) {
+    CompletableFuture<OrderState> placeOrder(
+            WebAccount account, Ticket ticket, Parameters parameters, Dialect dialect) {
         return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
             var order = OrderPlacements.parseOrder(parameters, 0, parameters, dialect, market);
-            return OrderPlacements.placeOrders(account, List.of(order)).getFirst();
+            return ticket.submitInOrder(
+                    () -> OrderPlacements.placeOrders(account, List.of(order)).getFirst());
         });
     }
 
     /** The orders are logged together. A malformed one fails the call before any is sent. */
-    public CompletableFuture<JsonNode> placeBatch(WebAccount account, Parameters parameters) {
+    public CompletableFuture<JsonNode> placeBatch(WebAccount account, Ticket ticket, Parameters parameters) {
         List<Parameters> items = parameters
                 .getArray("batchOrders", MAX_BATCH_LENGTH)
                 .valueStream()
@@ -68,36 +71,69 @@ public final class OrderEndpoints {
                     .mapToObj(index -> OrderPlacements.parseOrder(
                             parameters, index, items.get(index), Dialect.ORDER, resolved.get(index)))
                     .toList();
-            return OrderResults.collectBatch(OrderPlacements.placeOrders(account, orders).stream()
-                    .map(order -> order.thenApply(this::formatOrder)));
+            return ticket.submitInOrder(
+                    () -> OrderResults.collectBatch(OrderPlacements.placeOrders(account, orders).stream()
+                            .map(order -> order.thenApply(this::formatOrder))));
         });
     }
 
-    public CompletableFuture<JsonNode> amendOrder(WebAccount account, Parameters parameters) {
-        return readOrder(account, parameters).thenCompose(order -> {
-            MarketParameters market = catalog.getMarket(order.marketId()).getParameters();
-            long priceTicks = market.toTicks(parameters.getDecimal("price"));
-            long quantityLots = market.toLots(parameters.getDecimal("quantity"));
-            if (priceTicks <= 0
-                    || quantityLots <= 0
-                    || !parameters.getText("side").equalsIgnoreCase(order.side().name())) {
-                throw new ApiException(
-                        ApiException.BAD_PARAMETER,
-                        "price and quantity must be positive, and side must be that of the order.");
-            }
-            return OrderResults.executeCommand(
-                            account, new Commands().amendOrder(order.orderId(), priceTicks, quantityLots))
-                    .thenCompose(result -> result.status() == OrderStatus.CANCELLED
-                            ? describeCancelledOrder(account, result, Optional.empty())
-                            : completedFuture(formatOrder(
-                                    order.withTerms(priceTicks, quantityLots).withResult(result))));
-        });
+    public CompletableFuture<JsonNode> amendOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        long orderId = parameters.getLong("orderId", 0);
+        String clientOrderId = getClientOrderId(parameters);
+        return catalog.resolveMarket(parameters.getText("symbol"))
+                .thenCompose(market -> OrderTargets.readTarget(
+                        account, ticket, orderId, clientOrderId, order -> order.marketId() == market.getId()))
+                .thenCompose(order -> {
+                    MarketParameters market =
+                            catalog.getMarket(order.marketId()).getParameters();
+                    long priceTicks = market.toTicks(parameters.getDecimal("price"));
+                    long quantityLots = market.toLots(parameters.getDecimal("quantity"));
+                    if (priceTicks <= 0
+                            || quantityLots <= 0
+                            || !parameters
+                                    .getText("side")
+                                    .equalsIgnoreCase(order.side().name())) {
+                        throw new ApiException(
+                                ApiException.BAD_PARAMETER,
+                                "price and quantity must be positive, and side must be that of the order.");
+                    }
+                    parameters.getChoice("priceMatch", "NONE", Map.of("NONE", true));
+                    if (parameters.has("stopPrice")
+                            && market.toTicks(parameters.getDecimal("stopPrice")) != order.triggerPriceTicks()) {
+                        throw new ApiException(ApiException.UNREAD_PARAMETER, "An amend cannot change stopPrice.");
+                    }
+                    return ticket.submitInOrder(() -> OrderResults.executeCommand(
+                                    account, new Commands().amendOrder(order.orderId(), priceTicks, quantityLots)))
+                            .thenCompose(result -> result.status() == OrderStatus.CANCELLED
+                                    ? describeCancelledOrder(account, result, Optional.empty())
+                                    : completedFuture(formatOrder(order.withTerms(priceTicks, quantityLots)
+                                            .withResult(result))));
+                });
+    }
+
+    public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        return checkSymbol(account, ticket, parameters)
+                .thenCompose(_ -> ticket.submitInOrder(() -> submitCancel(account, parameters)));
+    }
+
+    private CompletableFuture<Boolean> checkSymbol(WebAccount account, Ticket ticket, Parameters parameters) {
+        long orderId = parameters.getLong("orderId", 0);
+        String clientOrderId = getClientOrderId(parameters);
+        return parameters.has("symbol")
+                ? catalog.resolveMarket(parameters.getText("symbol"))
+                        .thenCompose(
+                                market -> OrderTargets.checkMarket(account, ticket, orderId, clientOrderId, market))
+                : completedFuture(true);
+    }
+
+    private static String getClientOrderId(Parameters parameters) {
+        return parameters.getLong("orderId", 0) == 0 ? parameters.getText("origClientOrderId") : "";
     }
 
     /** The read for the reply's fields follows the cancel at once, and is repeated if it overtakes it. */
-    public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Parameters parameters) {
+    private CompletableFuture<JsonNode> submitCancel(WebAccount account, Parameters parameters) {
         long orderId = parameters.getLong("orderId", 0);
-        String clientOrderId = orderId == 0 ? parameters.getText("origClientOrderId") : "";
+        String clientOrderId = getClientOrderId(parameters);
         CompletableFuture<CommandResult> outcome =
                 OrderResults.executeCommand(account, new Commands().cancelOrder(orderId, clientOrderId));
         CompletableFuture<Optional<OrderState>> firstRead =
@@ -127,7 +163,7 @@ public final class OrderEndpoints {
                                 .put("status", "CANCELED")));
     }
 
-    public CompletableFuture<JsonNode> cancelBatch(WebAccount account, Parameters parameters) {
+    public CompletableFuture<JsonNode> cancelBatch(WebAccount account, Ticket ticket, Parameters parameters) {
         String listName = Stream.of("orderIdList", "orderidlist", "origClientOrderIdList", "origclientorderidlist")
                 .filter(parameters::has)
                 .findFirst()
@@ -135,36 +171,47 @@ public final class OrderEndpoints {
         String idName = listName.startsWith("orig") ? "origClientOrderId" : "orderId";
         String symbol = parameters.getText("symbol");
         // Each item starts inside a stage, so that its failure stays its own.
-        return OrderResults.collectBatch(parameters
+        List<CompletableFuture<Parameters>> checkedItems = parameters
                 .getArray(listName, MAX_BATCH_LENGTH)
                 .valueStream()
-                .map(id -> completedFuture(id)
-                        .thenCompose(_ -> cancelOrder(
-                                account,
-                                Parameters.fromJson(Json.createObject()
-                                        .put("symbol", symbol)
-                                        .set(idName, id))))));
+                .map(id -> Parameters.fromJson(
+                        Json.createObject().put("symbol", symbol).set(idName, id)))
+                .map(item -> completedFuture(item)
+                        .thenCompose(_ -> checkSymbol(account, ticket, item))
+                        .thenApply(_ -> item))
+                .toList();
+        return OrderResults.collectAll(checkedItems)
+                .handle((_, _) -> true)
+                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectBatch(checkedItems.stream()
+                        .map(checked -> checked.thenCompose(item -> submitCancel(account, item))))));
     }
 
-    public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Parameters parameters) {
+    public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
         return executeInMarket(
-                        account, parameters, market -> new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
+                        account,
+                        ticket,
+                        parameters,
+                        market -> new Commands().cancelAllOrders(market.getId(), SideFilter.BOTH))
                 .thenApply(_ -> Json.createObject().put("code", 200).put("msg", "All open orders are cancelled."));
     }
 
-    public CompletableFuture<JsonNode> setCountdown(WebAccount account, Parameters parameters) {
+    public CompletableFuture<JsonNode> setCountdown(WebAccount account, Ticket ticket, Parameters parameters) {
         long timeoutMs = parameters.getLong("countdownTime");
         return executeInMarket(
-                        account, parameters, market -> new Commands().setDeadManSwitch(market.getId(), timeoutMs))
+                        account,
+                        ticket,
+                        parameters,
+                        market -> new Commands().setDeadManSwitch(market.getId(), timeoutMs))
                 .thenApply(market -> Json.createObject()
                         .put("symbol", market.getSymbol())
                         .put("countdownTime", Long.toString(timeoutMs)));
     }
 
     private CompletableFuture<Market> executeInMarket(
-            WebAccount account, Parameters parameters, Function<Market, Commands> commandFactory) {
+            WebAccount account, Ticket ticket, Parameters parameters, Function<Market, Commands> commandFactory) {
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> OrderResults.executeCommand(account, commandFactory.apply(market))
+                .thenCompose(market -> ticket.submitInOrder(
+                                () -> OrderResults.executeCommand(account, commandFactory.apply(market)))
                         .thenApply(_ -> market));
     }
 
@@ -212,7 +259,7 @@ public final class OrderEndpoints {
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {
         long orderId = parameters.getLong("orderId", 0);
-        String clientOrderId = orderId == 0 ? parameters.getText("origClientOrderId") : "";
+        String clientOrderId = getClientOrderId(parameters);
         return catalog.resolveMarket(parameters.getText("symbol"))
                 .thenCompose(market ->
                         findOrder(account, orderId, clientOrderId, order -> order.marketId() == market.getId()));
@@ -224,8 +271,11 @@ public final class OrderEndpoints {
                 .readOrder(orderId, clientOrderId)
                 .thenCompose(known ->
                         known.isPresent() ? completedFuture(known) : findClosedOrder(account, orderId, clientOrderId))
-                .thenApply(known -> known.filter(filter)
-                        .orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist.")));
+                .thenApply(known -> requireOrder(known.filter(filter)));
+    }
+
+    static OrderState requireOrder(Optional<OrderState> order) {
+        return order.orElseThrow(() -> new ApiException(ApiException.NO_SUCH_ORDER, "Order does not exist."));
     }
 
     /** Reads the archive. If that fails, the order's last event stands in, although it has no creation time. */

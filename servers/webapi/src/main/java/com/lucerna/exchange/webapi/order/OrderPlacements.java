@@ -116,6 +116,8 @@ final class OrderPlacements {
             return describeDuplicate(account, order, result.orderId(), Optional.empty());
         }
         OrderResults.checkResult(result);
+        account.placedOrders.addOrder(
+                result.orderId(), order.order().clientOrderId(), order.order().marketId());
         OrderState placed = order.order().withResult(result);
         // A result does not tell the size to which a cancelled reduce-only order was cut.
         boolean isComplete =

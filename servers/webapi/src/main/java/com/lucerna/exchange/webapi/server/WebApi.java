@@ -19,6 +19,8 @@ import com.lucerna.exchange.webapi.market.MarketEndpoints;
 import com.lucerna.exchange.webapi.market.PublicData;
 import com.lucerna.exchange.webapi.order.AlgoOrderEndpoints;
 import com.lucerna.exchange.webapi.order.OrderEndpoints;
+import com.lucerna.exchange.webapi.session.CallSequencer;
+import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import com.lucerna.exchange.webapi.session.SessionExecutor;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +40,11 @@ public final class WebApi {
     private static final int ALL_MARKETS_WEIGHT = 10;
 
     private static final int HISTORY_WEIGHT = 20;
+
+    /** A signed call that submits commands. */
+    private interface CommandEndpoint {
+        CompletableFuture<JsonNode> handleCall(WebAccount account, Ticket ticket, Parameters parameters);
+    }
 
     private final Map<String, BiFunction<ApiCall, Caller, CompletableFuture<byte[]>>> routes = new HashMap<>();
     private final SessionExecutor<PublicData> publicData;
@@ -66,14 +73,14 @@ public final class WebApi {
         addMarketRoute("GET /fapi/v1/leverageBracket", markets::getLeverageBrackets);
 
         var orders = new OrderEndpoints(accounts.getState().getCatalog());
-        addSigned("POST /fapi/v1/order", orders::placeOrder);
-        addSigned("PUT /fapi/v1/order", orders::amendOrder);
-        addSigned("DELETE /fapi/v1/order", orders::cancelOrder);
+        addCommand("POST /fapi/v1/order", orders::placeOrder);
+        addCommand("PUT /fapi/v1/order", orders::amendOrder);
+        addCommand("DELETE /fapi/v1/order", orders::cancelOrder);
         addSigned("GET /fapi/v1/order", orders::getOrder);
-        addSigned("POST /fapi/v1/batchOrders", orders::placeBatch);
-        addSigned("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
-        addSigned("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
-        addSigned("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
+        addCommand("POST /fapi/v1/batchOrders", orders::placeBatch);
+        addCommand("DELETE /fapi/v1/batchOrders", orders::cancelBatch);
+        addCommand("DELETE /fapi/v1/allOpenOrders", orders::cancelAllOrders);
+        addCommand("POST /fapi/v1/countdownCancelAll", orders::setCountdown);
         addSigned("GET /fapi/v1/openOrders", orders::listOpenOrders);
 
         addAlgoOrderRoutes(new AlgoOrderEndpoints(accounts.getState().getCatalog(), orders));
@@ -96,11 +103,11 @@ public final class WebApi {
     }
 
     private void addAlgoOrderRoutes(AlgoOrderEndpoints orders) {
-        addSigned("POST /fapi/v1/algoOrder", orders::placeOrder);
+        addCommand("POST /fapi/v1/algoOrder", orders::placeOrder);
         addSigned("GET /fapi/v1/algoOrder", orders::getOrder);
-        addSigned("DELETE /fapi/v1/algoOrder", orders::cancelOrder);
+        addCommand("DELETE /fapi/v1/algoOrder", orders::cancelOrder);
         addSigned("GET /fapi/v1/openAlgoOrders", orders::listOpenOrders);
-        addSigned("DELETE /fapi/v1/algoOpenOrders", orders::cancelAllOrders);
+        addCommand("DELETE /fapi/v1/algoOpenOrders", orders::cancelAllOrders);
     }
 
     private void addBalanceRoutes(BalanceEndpoints balances) {
@@ -151,26 +158,38 @@ public final class WebApi {
     }
 
     private void addSigned(String route, BiFunction<WebAccount, Parameters, CompletableFuture<JsonNode>> endpoint) {
-        routes.put(
-                route,
-                (call, caller) -> callPrivate(
-                        caller.authenticateCall(call, /* isSigned= */ true),
-                        call.parameters().getText("symbol", ""),
-                        account -> endpoint.apply(account, call.parameters())));
+        routes.put(route, (call, caller) -> {
+            ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
+            CallSequencer sequencer = caller.getSequencer(key);
+            String symbol = call.parameters().getText("symbol", "");
+            return callPrivate(sessions ->
+                    sessions.startRead(key, sequencer, symbol, account -> endpoint.apply(account, call.parameters())));
+        });
+    }
+
+    private void addCommand(String route, CommandEndpoint endpoint) {
+        routes.put(route, (call, caller) -> {
+            ApiKey key = caller.authenticateCall(call, /* isSigned= */ true);
+            CallSequencer sequencer = caller.getSequencer(key);
+            String symbol = call.parameters().getText("symbol", "");
+            return callPrivate(sessions -> sessions.startCommand(
+                    key,
+                    sequencer,
+                    symbol,
+                    (account, ticket) -> endpoint.handleCall(account, ticket, call.parameters())));
+        });
     }
 
     private void addUnsigned(String route, BiFunction<WebAccount, String, CompletableFuture<JsonNode>> endpoint) {
         routes.put(route, (call, caller) -> {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
-            return callPrivate(
-                    key, "", account -> endpoint.apply(account, key.computeListenKey(caller.getHistoryId())));
+            return callPrivate(sessions -> sessions.startCall(
+                    key, "", account -> endpoint.apply(account, key.computeListenKey(caller.getHistoryId()))));
         });
     }
 
-    private CompletableFuture<byte[]> callPrivate(
-            ApiKey key, String symbol, Function<WebAccount, CompletableFuture<JsonNode>> endpoint) {
-        return accounts.submitTask(
-                sessions -> sessions.startCall(key, symbol, endpoint).thenApply(Json::toBytes));
+    private CompletableFuture<byte[]> callPrivate(Function<AccountSessions, CompletableFuture<JsonNode>> call) {
+        return accounts.submitTask(sessions -> call.apply(sessions).thenApply(Json::toBytes));
     }
 
     private static CompletableFuture<JsonNode> getListenKey(WebAccount account, String listenKey) {

@@ -1,0 +1,95 @@
+package com.lucerna.exchange.webapi.session;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Orders the calls of one API key on one connection. A session executes commands in the order of their submission, but a
+ * read may overtake a command or follow a later one. So calls prepare concurrently and submit in order, and a read that
+ * depends on earlier commands waits for their results. Used only on the thread of the accounts' sessions.
+ */
+public final class CallSequencer {
+    private final StepQueue submissions = new StepQueue();
+    private final StepQueue results = new StepQueue();
+
+    /** Adds a call after all that were added before. It holds up later calls until {@link Ticket#release()}. */
+    public Ticket addCall(CallTimeouts timeouts) {
+        return new Ticket(timeouts, submissions.addStep(), results.addStep());
+    }
+
+    /** One call's position in the order. A wait that times out refuses the call, which has had no effect then. */
+    public static final class Ticket {
+        private final CallTimeouts timeouts;
+        private final StepQueue.Step submission;
+        private final StepQueue.Step result;
+
+        private Ticket(CallTimeouts timeouts, StepQueue.Step submission, StepQueue.Step result) {
+            this.timeouts = timeouts;
+            this.submission = submission;
+            this.result = result;
+        }
+
+        /** Runs {@code submitter}, which must submit all of the call's commands before it returns, after the earlier calls' own. */
+        public <T> CompletableFuture<T> submitInOrder(Supplier<CompletableFuture<T>> submitter) {
+            return timeouts.limitWait(submission.predecessorsDone).thenCompose(_ -> {
+                try {
+                    return submitter.get();
+                } finally {
+                    submission.markDone();
+                }
+            });
+        }
+
+        public boolean hasEarlierResults() {
+            return result.predecessorsDone.isDone();
+        }
+
+        public CompletableFuture<Boolean> waitForEarlierResults() {
+            return timeouts.limitWait(result.predecessorsDone);
+        }
+
+        /** Declares that the call submits nothing more, and awaits the result of no command. A repeat has no effect. */
+        public void release() {
+            submission.markDone();
+            result.markDone();
+        }
+    }
+
+    /** A loop advances it, because a chain of futures would overflow the stack when thousands of calls complete each other. */
+    private static final class StepQueue {
+        private final ArrayDeque<Step> steps = new ArrayDeque<>();
+        private boolean isAdvancing;
+
+        final class Step {
+            final CompletableFuture<Boolean> predecessorsDone = new CompletableFuture<>();
+            private boolean isDone;
+
+            void markDone() {
+                isDone = true;
+                advanceQueue();
+            }
+        }
+
+        Step addStep() {
+            var step = new Step();
+            steps.add(step);
+            advanceQueue();
+            return step;
+        }
+
+        private void advanceQueue() {
+            if (isAdvancing) {
+                return;
+            }
+            isAdvancing = true;
+            for (Step first; (first = steps.peek()) != null; steps.remove()) {
+                first.predecessorsDone.complete(true);
+                if (!first.isDone) {
+                    break;
+                }
+            }
+            isAdvancing = false;
+        }
+    }
+}

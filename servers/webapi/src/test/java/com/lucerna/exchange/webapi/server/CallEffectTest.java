@@ -1,0 +1,141 @@
+package com.lucerna.exchange.webapi.server;
+
+import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.webapi.call.ApiException;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call does what it says or is an error, and the calls of one connection take effect in order. */
+class CallEffectTest {
+    private static final String STOP = "symbol=M1&side=BUY&type=STOP&quantity=1&price=5&triggerPrice=9&clientAlgoId=";
+    private static final String AMEND = "symbol=M1&side=BUY&quantity=1&price=6&origClientOrderId=";
+
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private final ScriptedOrders orders = fixture.shard.orders;
+    private TestConnection connection;
+
+    @BeforeEach
+    void connect() throws Exception {
+        connection = fixture.connectTrader();
+    }
+
+    @ParameterizedTest
+    @ValueSource(shorts = {ReadDecoder.TEMPLATE_ID, RequestsDecoder.TEMPLATE_ID})
+    void executesPipelinedCallsInOrder(short delayedTemplate) throws IOException {
+        orders.addOrder(1, "old", 5, 0);
+        fixture.shard.delayedTemplates.add(delayedTemplate);
+
+        connection.sendRequests(
+                fixture.signRequest("PUT", "v1/order", AMEND + "old"),
+                fixture.signRequest("DELETE", "v1/order", "symbol=M1&origClientOrderId=old"),
+                fixture.signRequest("POST", "v1/order", ORDER + "new"),
+                fixture.signRequest("PUT", "v1/order", AMEND + "new"),
+                fixture.signRequest("POST", "v1/algoOrder", STOP + "stop"),
+                fixture.signRequest("DELETE", "v1/algoOrder", "clientAlgoId=stop"),
+                fixture.signRequest("DELETE", "v1/allOpenOrders", "symbol=M1"));
+
+        assertThat(connection.readStatuses(7)).containsOnly(200);
+        assertThat(orders.effects)
+                .containsExactly(
+                        "amend old", "cancel old", "place new", "amend new", "place stop", "cancel stop", "cancel all");
+    }
+
+    @ParameterizedTest
+    @ValueSource(shorts = {ReadDecoder.TEMPLATE_ID, RequestsDecoder.TEMPLATE_ID})
+    void cancelsTheEarlierStopsOfItsConnectionAndNoLaterOne(short delayedTemplate) throws IOException {
+        fixture.shard.delayedTemplates.add(delayedTemplate);
+
+        connection.sendRequests(
+                fixture.signRequest("POST", "v1/algoOrder", STOP + "earlier"),
+                fixture.signRequest("DELETE", "v1/algoOpenOrders", "symbol=M1"),
+                fixture.signRequest("POST", "v1/algoOrder", STOP + "later"));
+
+        assertThat(connection.readStatuses(3)).containsOnly(200);
+        assertThat(orders.effects).containsExactly("place earlier", "cancel earlier", "place later");
+    }
+
+    @Test
+    void readsTheEffectOfAnEarlierCall() throws IOException {
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+
+        connection.sendRequests(
+                fixture.signRequest("POST", "v1/order", ORDER + "a"),
+                fixture.signRequest("GET", "v1/order", "symbol=M1&origClientOrderId=a"));
+
+        assertThat(connection.readStatuses(2)).containsOnly(200);
+    }
+
+    @Test
+    void cancelsNoOrderOfAnotherMarket() throws IOException {
+        orders.addOrder(1, "elsewhere", 5, 0);
+        sendCall("POST", "v1/order", ORDER + "here");
+        sendCall("POST", "v1/algoOrder", STOP + "stop");
+
+        for (String id :
+                new String[] {"orderId=1", "orderId=2", "origClientOrderId=elsewhere", "origClientOrderId=here"}) {
+            assertThat(sendCall("DELETE", "v1/order", "symbol=M2&" + id).getCode())
+                    .isEqualTo(ApiException.UNKNOWN_ORDER);
+            assertThat(sendCall("DELETE", "v1/order", "symbol=NONE&" + id).getCode())
+                    .isEqualTo(ApiException.BAD_SYMBOL);
+        }
+        assertThat(sendCall("DELETE", "v1/algoOrder", "symbol=M2&algoId=3").status())
+                .isEqualTo(400);
+        assertThat(sendCall("DELETE", "v1/batchOrders", "symbol=M2&orderIdList=[1,2]")
+                        .body()
+                        .findValuesAsString("code"))
+                .containsExactly("-2011", "-2011");
+        assertThat(sendCall("DELETE", "v1/batchOrders", "symbol=M1&orderIdList=[1,9,2]")
+                        .body()
+                        .findValuesAsString("status"))
+                .containsExactly("CANCELED", "CANCELED");
+        assertThat(orders.effects).containsExactly("place here", "place stop", "cancel elsewhere", "cancel here");
+    }
+
+    @Test
+    void checksTheMarketOfItsOwnOrderForAKeyThatMayNotRead() throws IOException {
+        fixture.shard.hasReadScope = false;
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+
+        connection.sendRequests(
+                fixture.signRequest("POST", "v1/order", ORDER + "a"),
+                fixture.signRequest("DELETE", "v1/order", "symbol=M2&origClientOrderId=a"),
+                fixture.signRequest("DELETE", "v1/order", "symbol=M2&orderId=1"),
+                fixture.signRequest("DELETE", "v1/order", "symbol=M1&orderId=1"));
+
+        assertThat(connection.readStatuses(4)).containsExactly(200, 400, 400, 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stopPrice=8", "priceMatch=QUEUE"})
+    void refusesAnAmendOfATermThatCannotChange(String term) throws IOException {
+        orders.addOrder(1, "a", 5, 9);
+
+        assertThat(sendCall("PUT", "v1/order", AMEND + "a&" + term).status()).isEqualTo(400);
+        assertThat(orders.effects).isEmpty();
+    }
+
+    @Test
+    void acceptsOnlyTheLeverageInForce() throws IOException {
+        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=2").getCode())
+                .isEqualTo(ApiException.BAD_LEVERAGE);
+        assertThat(sendCall("POST", "v1/leverage", "symbol=M1&leverage=10")
+                        .body()
+                        .get("leverage")
+                        .asInt())
+                .isEqualTo(10);
+    }
+
+    private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {
+        return connection.call(fixture.signRequest(method, path, parameters));
+    }
+}
