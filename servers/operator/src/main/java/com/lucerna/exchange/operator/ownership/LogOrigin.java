@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.consensus.EntryType;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
@@ -55,8 +56,8 @@ final class LogOrigin {
             if (log.getLastIndex() == 0) {
                 return Verdict.OWN;
             }
-            // A restore tags every log that it writes.
-            if (ExchangeHistory.loadHistory(deployment).historyId() != 0) {
+            // A restore tags every log that it writes, and so does every release that can run rules version 3.
+            if (ExchangeHistory.loadHistory(deployment).historyId() != 0 || cluster.rulesVersion() >= RulesVersion.V3) {
                 return Verdict.FOREIGN;
             }
             if (hasEntryOfSnapshot(log)) {

@@ -30,6 +30,7 @@ public record OperatorVolumes(Volume logVolume, Volume snapshotVolume) {
         var volumes = new OperatorVolumes(
                 new DirectVolume(logDirectory, owner.formatOwnerId()), new DirectVolume(snapshotDirectory));
         if (!OwnerTag.isOwnLog(volumes.logVolume)) {
+            checkNoOtherWriter(deployment, logDirectory, owner);
             LogOrigin.Verdict verdict = new LogOrigin(deployment, cluster, volumes).classifyLog();
             if (verdict == LogOrigin.Verdict.FOREIGN) {
                 throw new UserInputException("the log in directory=" + logDirectory
@@ -47,6 +48,21 @@ public record OperatorVolumes(Volume logVolume, Volume snapshotVolume) {
         owner.claimDirectory(logDirectory);
         owner.claimDirectory(snapshotDirectory);
         return volumes;
+    }
+
+    /** The logs of one exchange have the same content, so only the tag tells them apart. */
+    private static void checkNoOtherWriter(Deployment deployment, Path logDirectory, DirectoryOwner owner) {
+        for (int generation : deployment.listGenerations()) {
+            ClusterConfig cluster = deployment.loadCluster(generation);
+            for (int operatorId = 0; operatorId < cluster.operators().size(); operatorId++) {
+                DirectoryOwner other = DirectoryOwner.describeOperator(deployment, cluster, operatorId);
+                if (OwnerTag.isOwnLog(new DirectVolume(logDirectory, other.formatOwnerId()))) {
+                    throw new UserInputException("the segment-* files in directory=" + logDirectory
+                            + " were written by node=" + other.node() + ", but this server has " + owner
+                            + "; attach the right disk, or give the operator an empty directory");
+                }
+            }
+        }
     }
 
     SnapshotFiles openSnapshotFiles() {

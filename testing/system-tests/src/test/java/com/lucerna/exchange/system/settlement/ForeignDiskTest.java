@@ -76,12 +76,32 @@ class ForeignDiskTest {
     }
 
     @Test
+    void refusesSegmentsThatAnotherOperatorOfItsClusterWrote() throws IOException {
+        installRecordedLog("genesis-backup", recorded);
+        Path otherDirectory = recorded.getDataDirectory("operator-1-1");
+        copyFiles(recorded.getDataDirectory(NODE), otherDirectory);
+        OperatorVolumes.claimVolumes(recorded, 1, 0);
+        CommandRun.runCommand(recorded.directory(), "adopt-log", "--id", 1).expectSuccess();
+
+        Files.copy(
+                recorded.getDataDirectory(NODE).resolve(DirectoryOwner.FILE_NAME),
+                otherDirectory.resolve(DirectoryOwner.FILE_NAME),
+                StandardCopyOption.REPLACE_EXISTING);
+        replaceDirectory(otherDirectory, recorded.getDataDirectory(NODE));
+
+        assertRefused(recorded, "were written by node=operator-1-1");
+        assertThat(CommandRun.runCommand(recorded.directory(), "adopt-log", "--id", 0)
+                        .expectFailure())
+                .contains("were written by node=operator-1-1");
+    }
+
+    @Test
     void refusesAPrunedForeignLogOfTheReleaseAndChangesNothing() throws IOException {
         Deployment production = createDeployment("production");
         installRecordedLog("later-backup", production);
         copyFiles(recorded.directory().resolve("later-backup/snapshots"), production.getSnapshotDirectory(NODE));
 
-        assertRefused(production, "no snapshot or signature shows");
+        assertRefused(production, "belongs to another exchange");
         assertThat(DirectoryOwner.findOwner(production.getDataDirectory(NODE))).isEmpty();
 
         IoUtil.delete(production.getDataDirectory(NODE).toFile(), false);
