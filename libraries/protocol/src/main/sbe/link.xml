@@ -110,6 +110,12 @@
     <field name="announcementId" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- From the administrator, to an operator whose recovery waits for this server: end it without that server's answer. -->
+  <sbe:message name="LossDeclaration" id="189" sinceVersion="3">
+    <field name="operatorId" id="1" type="int32" description="Of the receiver's cluster, or -1"/>
+    <field name="gatewayIndex" id="2" type="int32" description="Or -1"/>
+  </sbe:message>
+
   <!-- ===== Feed port: ShardHello, OperatorStatus, LinkQuery and LinkReply too ===== -->
   <!-- Replays the stream from fromSequence (0: nothing), then sends it live. A repeat restarts it. For FILLS,
        fromSequence is an input position, and records have route 3 and key 0. A non-zero afterPosition states that the
@@ -162,6 +168,10 @@
     <field name="serviceDelayNs" id="32" type="OptionalInt64" sinceVersion="2" description="What the sender's links and CPU add to a request if it leads"/>
     <field name="failedDelayNs" id="33" type="OptionalInt64" sinceVersion="2" description="That delay when it recently handed over to a better operator, or 0"/>
     <field name="clockStepMs" id="40" type="OptionalInt64" sinceVersion="2" description="An unconfirmed step of the sender's wall clock, which timeMs omits"/>
+    <field name="heldTerm" id="50" type="OptionalInt64" sinceVersion="3"/>
+    <field name="heldIndex" id="51" type="OptionalInt64" sinceVersion="3" description="Of the last committed entry on the sender's disk"/>
+    <field name="witnessedTerm" id="52" type="OptionalInt64" sinceVersion="3"/>
+    <field name="witnessedIndex" id="53" type="OptionalInt64" sinceVersion="3" description="Of the last entry that a gateway confirmed to the sender"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -7,6 +7,7 @@ final class FollowerProgress {
     final int nodeId;
     final LogReader reader;
     final InFlightWindow window;
+    final SyncProgress sync = new SyncProgress();
 
     /** Replies echo it. Only a running incarnation can learn a new value, so older ones' replies are discarded. */
     int streamId;

@@ -24,6 +24,8 @@ final class LeaderReplication {
     /** The payload of a REJOIN entry: int64 incarnation, int32 node id. */
     private final UnsafeBuffer rejoinPayload = new UnsafeBuffer(new byte[REJOIN_PAYLOAD_BYTES]);
 
+    private final SyncProgress ownSync = new SyncProgress();
+
     private long termStartIndex = Long.MAX_VALUE;
     private long newBytes;
     private boolean isLogFull;
@@ -41,7 +43,9 @@ final class LeaderReplication {
 
     void startTerm() {
         termStartIndex = Long.MAX_VALUE;
+        ownSync.restartTimer(state);
         for (FollowerProgress follower : followers) {
+            follower.sync.restartTimer(state);
             follower.forgetIncarnation();
             follower.startProbing(log.getLastIndex() + 1);
             // Most followers match, so the first entry goes out without a round trip of probing.
@@ -83,7 +87,7 @@ final class LeaderReplication {
     int poll() {
         appendControlEntries();
         advanceCommitIndex();
-        int activeVoterMask = getActiveVoterMask();
+        int activeVoterMask = getSyncingVoterMask();
         state.recordLeaderContact(state.config.nodeId(), activeVoterMask);
         int workCount = 0;
         for (FollowerProgress follower : followers) {
@@ -157,6 +161,21 @@ final class LeaderReplication {
             mask |= isActiveVoter(follower) ? 1 << follower.nodeId : 0;
         }
         return mask;
+    }
+
+    /**
+     * Returns the active voters less those whose disks are stalled or full. The nodes take a majority of these for a
+     * leader that can commit a REJOIN entry, and decline a recovery's query for its sake.
+     */
+    private int getSyncingVoterMask() {
+        int selfMask = 1 << state.config.nodeId();
+        int mask = ownSync.isStalled(log.getDurableIndex(), state) ? 0 : selfMask;
+        for (FollowerProgress follower : followers) {
+            boolean isStalled = follower.sync.isStalled(follower.matchIndex, state);
+            mask |= isActiveVoter(follower) && !isStalled ? 1 << follower.nodeId : 0;
+        }
+        // An empty mask stands for no contact with a leader.
+        return mask == 0 ? selfMask : mask;
     }
 
     /** Returns the shortest time within which a majority has replied. */

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends a leadership: by check-quorum (dissertation §6.2), by transfer (§3.10), or when the leader's disk stalls. */
 final class LeadershipMonitor {
-    private static final int ELECTION_TIMEOUTS_PER_STALL = 5;
     private static final int MAX_ELECTION_TIMEOUTS_PER_CATCH_UP = 7;
     private static final String RESIGNATION_REASON = "was stopping or had no state";
 
@@ -112,7 +111,7 @@ final class LeadershipMonitor {
         lastDurableIndex = durableIndex;
         if (isSyncing && !replication.isLogFull()) {
             logHealthyNs = nowNs;
-        } else if (nowNs - logHealthyNs > ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
+        } else if (nowNs - logHealthyNs > SyncProgress.ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
             logHealthyNs = nowNs;
             startTransfer(RaftNode.NO_NODE, "had a stalled or full disk");
         }

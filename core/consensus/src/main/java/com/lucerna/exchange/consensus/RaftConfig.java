@@ -11,7 +11,7 @@ import java.util.Set;
  * @param electionTimeout the silence after which the first follower starts a pre-vote. The heartbeat interval and the
  *     other election timers derive from it. It must be at least 5 round trips, a sync included. It grows
  *     by itself while messages are often late
- * @param recoveryTimeout how long recovery waits for the other peers or the witnesses before a majority suffices
+ * @param recoveryTimeout how long recovery waits before it reports missing servers, or repeats a query that led to no leader
  * @param maxInFlightBytes the limit on entry bytes sent to one follower and not yet acknowledged
  */
 public record RaftConfig(

@@ -14,6 +14,7 @@ import com.lucerna.exchange.consensus.codec.RejoinGrantDecoder;
 import com.lucerna.exchange.consensus.codec.StepDownDecoder;
 import com.lucerna.exchange.consensus.codec.VoteReplyDecoder;
 import com.lucerna.exchange.consensus.codec.VoteRequestDecoder;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.EpochClock;
@@ -307,9 +308,25 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
-    public void onWitnessReport(int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex) {
+    public void onWitnessReport(
+            int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex, boolean hasRecord) {
         state.observeTerm(adoptedTerm);
-        recovery.onWitnessReport(witnessId, adoptedTerm, new LogPosition(watermarkTerm, watermarkIndex));
+        recovery.onWitnessReport(witnessId, adoptedTerm, new LogPosition(watermarkTerm, watermarkIndex), hasRecord);
+    }
+
+    @Override
+    public MissingEvidence getMissingEvidence() {
+        return recovery.getMissingEvidence();
+    }
+
+    @Override
+    public void declareLost(Set<Integer> peerIds, Set<Integer> witnessIds) {
+        recovery.declareLost(peerIds, witnessIds);
+    }
+
+    @Override
+    public boolean isBehindWitnesses() {
+        return !state.getLastPosition().isAtLeast(state.getWitnessedPosition());
     }
 
     @Override

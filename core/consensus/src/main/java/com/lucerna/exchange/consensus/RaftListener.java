@@ -8,11 +8,12 @@ public interface RaftListener {
     /**
      * Asks every connected witness (gateway shard) to adopt {@code term}, drop unreleased outputs verified in lower
      * terms and report its watermark to {@link RaftNode#onWitnessReport}. Repeated until recovery ends.
+     * The term 0 only asks for the report.
      */
     default void onWitnessQuery(long term) {}
 
     /**
-     * Reports the end of recovery. {@code isUnconfirmed} means that it timed out with only a majority's answers, so a
+     * Reports the end of recovery. {@code isUnconfirmed} means that it did without a server that was declared lost, so a
      * rollback of this disk could have gone undetected; raise an alarm.
      */
     default void onRecovered(boolean isUnconfirmed) {}

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.consensus;
 
+import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
@@ -103,8 +104,17 @@ public interface RaftNode {
      * adopted term above {@link #getTerm()}, because that witness ignores the leaders of lower terms.
      *
      * @param watermarkTerm the term of the entry at {@code watermarkIndex}, the highest whose outputs it has released
+     * @param hasRecord false if the witness remembers nothing of any cluster: it is new, or has lost its disk
      */
-    void onWitnessReport(int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex);
+    void onWitnessReport(int witnessId, long adoptedTerm, long watermarkTerm, long watermarkIndex, boolean hasRecord);
+
+    MissingEvidence getMissingEvidence();
+
+    /** Lets the present recovery end without those of these servers that it waits for. */
+    void declareLost(Set<Integer> peerIds, Set<Integer> witnessIds);
+
+    /** Returns whether a witness has reported an entry that this node's log lacks. */
+    boolean isBehindWitnesses();
 
     /**
      * Returns 0, or, if the leader has pruned entries that this node lacks, the lowest index of a snapshot that lets

@@ -4,6 +4,8 @@ import com.lucerna.exchange.consensus.codec.RecoveryStatus;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.EpochClock;
 
 /**
@@ -11,15 +13,30 @@ import org.agrona.concurrent.EpochClock;
  *
  * <p>The rejoin path is passive: the node follows a leader as a non-voter until that leader grants it. The query path,
  * for an intact disk and only if no leader can commit without this node, fences every older term and collects a vote
- * floor, the last log position that a candidate must reach to get this node's vote.
+ * floor, the last log position that a candidate must reach to get this node's vote. Each of its two rounds ends only on
+ * evidence: the answers of a majority, and those of either all peers or all witnesses.
  */
 final class Recovery {
+    /**
+     * The distance of a query's term from the highest one that its first round found. Every earlier query's term is known
+     * to all peers or to all witnesses, and each later election adds 1, so this exceeds any term with a forgotten vote.
+     */
+    private static final long TERM_STEP = 1 << 24;
+
     private final NodeState state;
     private final Outbox outbox;
     private final EpochClock epochClock;
     private final RandomGenerator random;
     private final int selfMask;
     private final Set<Integer> answeredWitnessIds = new HashSet<>();
+
+    /** The witnesses that have reported their terms since this start, whether or not they adopted this node's. */
+    private final Set<Integer> reportedWitnessIds = new HashSet<>();
+
+    private final Set<Integer> lostWitnessIds = new HashSet<>();
+    private int lostPeerMask;
+    private MissingEvidence missingEvidence = MissingEvidence.NONE;
+    private long evidenceWaitStartNs;
 
     private RecoveryState phase = RecoveryState.REJOINING;
     private boolean isIntact;
@@ -52,6 +69,19 @@ final class Recovery {
                 && candidateLast.isAtLeast(state.getWitnessedPosition());
     }
 
+    /** Returns {@link MissingEvidence#NONE} unless a majority has waited for longer than servers take to reconnect. */
+    MissingEvidence getMissingEvidence() {
+        long waitNs = state.getNowNs() - evidenceWaitStartNs;
+        return waitNs >= state.config.recoveryTimeout().toNanos() ? missingEvidence : MissingEvidence.NONE;
+    }
+
+    void declareLost(Set<Integer> peerIds, Set<Integer> witnessIds) {
+        if (missingEvidence.isBlocking()) {
+            peerIds.stream().filter(missingEvidence.peerIds()::contains).forEach(peerId -> lostPeerMask |= 1 << peerId);
+            witnessIds.stream().filter(missingEvidence.witnessIds()::contains).forEach(lostWitnessIds::add);
+        }
+    }
+
     int poll() {
         if (!isIntact) {
             return 0;
@@ -75,6 +105,8 @@ final class Recovery {
         }
         if (phase == RecoveryState.QUERYING_WITNESSES) {
             state.listener.onWitnessQuery(recoveryTerm);
+        } else if (phase == RecoveryState.REJOINING && state.isMajority(answeredMask)) {
+            state.listener.onWitnessQuery(0);
         }
         advancePhase();
         return 1;
@@ -83,8 +115,7 @@ final class Recovery {
     private void onDeadline() {
         switch (phase) {
             case REJOINING -> startProbeRound();
-            case QUERYING_PEERS -> {}
-            case QUERYING_WITNESSES -> finishQuery(true);
+            case QUERYING_PEERS, QUERYING_WITNESSES -> {}
             case RECOVERED -> {
                 // The peer that set the floor may have failed since, with entries that nobody else holds. Asking
                 // again is as safe as a restart, and lets the remaining majority elect a leader.
@@ -99,14 +130,19 @@ final class Recovery {
 
     /** Asks whether a leader exists without raising any term, so that a restart never disturbs a working leader. */
     private void startProbeRound() {
-        startRound(RecoveryState.REJOINING);
+        if (isRoundDeclined || !state.isMajority(answeredMask)) {
+            missingEvidence = MissingEvidence.NONE;
+        }
+        // The answers to the previous round still count if it only timed out: a round trip may outlast a round.
+        boolean isRepeated = phase == RecoveryState.REJOINING && !isRoundDeclined && nonce != 0;
+        startRound(RecoveryState.REJOINING, isRepeated ? nonce : random.nextLong());
         deadlineNs = state.getNowNs() + state.getElectionTimeoutNs();
         isRoundDeclined = state.hasLeaderWithMajorityExcluding(state.config.nodeId());
     }
 
-    private void startRound(RecoveryState newPhase) {
+    private void startRound(RecoveryState newPhase, long newNonce) {
         phase = newPhase;
-        nonce = random.nextLong();
+        nonce = newNonce;
         answeredMask = selfMask;
         highestAnswer = LogPosition.ZERO;
         isRoundDeclined = false;
@@ -130,6 +166,7 @@ final class Recovery {
             return;
         }
         if (isDeclined) {
+            missingEvidence = MissingEvidence.NONE;
             startProbeRound();
             isRoundDeclined = true;
         } else if (isPeerIntact) {
@@ -139,10 +176,19 @@ final class Recovery {
         }
     }
 
-    void onWitnessReport(int witnessId, long adoptedTerm, LogPosition watermark) {
+    void onWitnessReport(int witnessId, long adoptedTerm, LogPosition watermark, boolean hasRecord) {
         state.recordWitnessedPosition(watermark);
+        highestSeenTerm = Math.max(highestSeenTerm, Math.max(adoptedTerm, watermark.term()));
+        // A witness that has lost its disk looks like a new one, and only a cluster without entries expects that.
+        if (!hasRecord && !highestAnswer.max(state.getLastPosition()).equals(LogPosition.ZERO)) {
+            reportedWitnessIds.remove(witnessId);
+            return;
+        }
+        reportedWitnessIds.add(witnessId);
         if (phase == RecoveryState.QUERYING_WITNESSES && adoptedTerm >= recoveryTerm) {
             answeredWitnessIds.add(witnessId);
+            advancePhase();
+        } else if (phase == RecoveryState.REJOINING && !isRoundDeclined) {
             advancePhase();
         }
     }
@@ -152,22 +198,40 @@ final class Recovery {
             return;
         }
         if (phase == RecoveryState.REJOINING) {
-            // The clock exceeds any term in which a rolled-back disk may have forgotten a vote.
-            recoveryTerm = Math.max(Math.max(highestSeenTerm, state.getTerm()) + 1, epochClock.time());
+            if (!checkEvidence(reportedWitnessIds)) {
+                return;
+            }
+            // Earlier releases took this term from the clock, and their witnesses forgot it at a restart.
+            recoveryTerm = Math.max(Math.max(highestSeenTerm, state.getTerm()) + TERM_STEP, epochClock.time());
             state.enterTerm(recoveryTerm, state.config.nodeId(), RaftRole.FOLLOWER);
-            startRound(RecoveryState.QUERYING_PEERS);
+            startRound(RecoveryState.QUERYING_PEERS, random.nextLong());
             return;
         }
         if (phase == RecoveryState.QUERYING_PEERS) {
             phase = RecoveryState.QUERYING_WITNESSES;
             answeredWitnessIds.clear();
-            deadlineNs = state.getNowNs() + state.config.recoveryTimeout().toNanos();
             resendNs = state.getNowNs();
         }
-        if (Integer.bitCount(answeredMask) == state.config.nodeCount()
-                || answeredWitnessIds.containsAll(state.config.witnessIds())) {
-            finishQuery(false);
+        if (checkEvidence(answeredWitnessIds)) {
+            finishQuery(lostPeerMask != 0 || !lostWitnessIds.isEmpty());
         }
+    }
+
+    /** Returns whether all peers or all witnesses have answered or are declared lost, and records those that have not. */
+    private boolean checkEvidence(Set<Integer> witnessIds) {
+        var missing = new MissingEvidence(
+                IntStream.range(0, state.config.nodeCount())
+                        .filter(peerId -> ((answeredMask | lostPeerMask) & (1 << peerId)) == 0)
+                        .boxed()
+                        .collect(Collectors.toUnmodifiableSet()),
+                state.config.witnessIds().stream()
+                        .filter(witnessId -> !witnessIds.contains(witnessId) && !lostWitnessIds.contains(witnessId))
+                        .collect(Collectors.toUnmodifiableSet()));
+        if (!missingEvidence.isBlocking()) {
+            evidenceWaitStartNs = state.getNowNs();
+        }
+        missingEvidence = missing.isBlocking() ? missing : MissingEvidence.NONE;
+        return !missing.isBlocking();
     }
 
     private void finishQuery(boolean isUnconfirmed) {
@@ -193,6 +257,7 @@ final class Recovery {
 
     private void enterRecoveredPhase() {
         phase = RecoveryState.RECOVERED;
+        missingEvidence = MissingEvidence.NONE;
         deadlineNs = state.getNowNs() + state.config.recoveryTimeout().toNanos();
     }
 }

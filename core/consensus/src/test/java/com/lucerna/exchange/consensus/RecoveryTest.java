@@ -2,6 +2,8 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,12 +27,16 @@ class RecoveryTest {
     }
 
     private void assertUnavailableUntilLeaderReturns() {
+        assertUnavailableUntil(() -> cluster.start(leaderId));
+    }
+
+    private void assertUnavailableUntil(Runnable repair) {
         int termCount = cluster.leaderByTerm.size();
         cluster.heal();
         cluster.run(6000);
         assertThat(cluster.leaderByTerm).hasSize(termCount);
 
-        cluster.start(leaderId);
+        repair.run();
         cluster.waitUntilConverged();
         for (TestCluster.Node node : cluster.nodes) {
             cluster.checkLog(node);
@@ -98,7 +104,14 @@ class RecoveryTest {
         cluster.crash(leaderId);
         cluster.restart(followerId, new MemoryLog(condition));
 
-        assertUnavailableUntilLeaderReturns();
+        assertUnavailableUntil(() -> {
+            // The lost disk cannot confirm that the leader's is current, so that takes the witness.
+            cluster.start(leaderId);
+            cluster.run(3000);
+            assertThat(cluster.getRaft(leaderId).getMissingEvidence())
+                    .isEqualTo(new MissingEvidence(Set.of(followerId), Set.of(0)));
+            cluster.isWitnessReachable = true;
+        });
     }
 
     @Test
@@ -144,15 +157,78 @@ class RecoveryTest {
     }
 
     @Test
-    void majorityWithoutWitnessRecoversAfterTimeoutWithAlarm() {
+    void rolledBackDiskElectsNobodyWhileAPeerAndTheWitnessAreMissing() {
+        MemoryLog oldDisk = commitWithoutLaggingNode();
+        cluster.isWitnessReachable = false;
+
+        cluster.crash(leaderId);
+        cluster.restart(followerId, oldDisk);
+
+        assertUnavailableUntilLeaderReturns();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void majorityWithoutWitnessRecoversWithAlarmOnceAMissingServerIsDeclaredLost(boolean isPeerLost) {
         cluster.isWitnessReachable = false;
         cluster.crash(leaderId);
         cluster.crash(followerId);
-
         cluster.start(followerId);
+        RaftNode raft = cluster.getRaft(followerId);
 
-        assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isBetween(2000L, 2100L);
+        cluster.run(5000);
+        raft.declareLost(Set.of(laggingId), Set.of(1));
+        cluster.run(5000);
+        assertThat(raft.getMissingEvidence()).isEqualTo(new MissingEvidence(Set.of(leaderId), Set.of(0)));
+        raft.declareLost(isPeerLost ? Set.of(leaderId) : Set.of(), isPeerLost ? Set.of() : Set.of(0));
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isLessThanOrEqualTo(100L);
         assertThat(cluster.nodes[followerId].isUnconfirmed).isTrue();
+        assertThat(raft.getMissingEvidence()).isEqualTo(MissingEvidence.NONE);
+    }
+
+    @Test
+    void queryTermExceedsForgottenVotesAfterTheClockMovedBack() {
+        cluster.hasRolledBackDisk = true;
+        MemoryLog oldDisk = cluster.nodes[followerId].log.copyDurableState();
+        cluster.crash(laggingId);
+        cluster.nodes[followerId].clockOffsetMs = TimeUnit.DAYS.toMillis(1);
+        cluster.restart(followerId, oldDisk.copyDurableState());
+        cluster.waitUntil(cluster.getRaft(followerId)::isRecovered);
+        cluster.waitUntil(() -> cluster.findLeader() >= 0);
+        long forgottenTerm = cluster.getRaft(followerId).getTerm();
+
+        cluster.crash(leaderId);
+        cluster.nodes[followerId].clockOffsetMs = 0;
+        cluster.restart(followerId, oldDisk);
+        cluster.start(laggingId);
+        cluster.waitUntil(cluster.getRaft(followerId)::isRecovered);
+
+        assertThat(cluster.getRaft(followerId).getTerm()).isGreaterThan(forgottenTerm);
+    }
+
+    @Test
+    void queryEndsAlthoughARoundTripOutlastsTheElectionTimeout() {
+        cluster.minDelayMs = 80;
+        cluster.maxDelayMs = 80;
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.crash(nodeId);
+            cluster.start(nodeId);
+        }
+
+        cluster.waitUntilConverged();
+    }
+
+    @ParameterizedTest(name = "stalledRank={0} restartedRank={1}")
+    @CsvSource({"1, 2", "1, 0", "0, 1"})
+    void restartedNodeFormsAMajorityWithoutAStalledDisk(int stalledRank, int restartedRank) {
+        int restartedId = cluster.getPeer(leaderId, restartedRank);
+        cluster.crash(restartedId);
+        cluster.nodes[cluster.getPeer(leaderId, stalledRank)].syncIntervalMs = Integer.MAX_VALUE;
+        cluster.start(restartedId);
+
+        assertThat(cluster.waitUntil(cluster.getRaft(restartedId)::isRecovered)).isLessThan(1500);
+        cluster.commitEntries(10);
     }
 
     @Test

@@ -28,6 +28,7 @@ final class TestCluster {
         RaftNode raft;
         boolean isPaused;
         int syncIntervalMs = 1;
+        long clockOffsetMs;
         long checkedIndex;
         long checkedTerm;
         boolean isUnconfirmed;
@@ -138,7 +139,7 @@ final class TestCluster {
                 transport,
                 listener,
                 () -> nowMs * 1_000_000,
-                () -> START_EPOCH_MS + nowMs,
+                () -> START_EPOCH_MS + nowMs + node.clockOffsetMs,
                 random.split());
     }
 
@@ -271,7 +272,7 @@ final class TestCluster {
             witnessTerm = Math.max(witnessTerm, queryTerm);
             long watermarkTerm =
                     releasedEntries.isEmpty() ? 0 : releasedEntries.getLast().term();
-            node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, releasedEntries.size());
+            node.raft.onWitnessReport(0, witnessTerm, watermarkTerm, releasedEntries.size(), true);
         }
         long snapshotIndex = node.raft.getRequiredSnapshotIndex();
         if (snapshotIndex > 0 && snapshotIndex <= releasedEntries.size()) {

@@ -132,11 +132,6 @@ public final class GatewayShard implements Agent {
         return workCount;
     }
 
-    @Override
-    public void onClose() {
-        cluster.saveWatermark();
-    }
-
     /** Stops accepting logins and tells the clients to move to another gateway. Any thread may call it. */
     public void requestDrain() {
         isDrainRequested = true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
+import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.feed.FeedSource;
@@ -80,9 +81,18 @@ final class ShardFixture {
             }
 
             @Override
-            public void save(Watermark newWatermark) {
-                savedWatermark = newWatermark;
+            public Writer createWriter() {
+                return (generation, term, logIndex, position) ->
+                        savedWatermark = new Watermark(generation, term, logIndex, position);
             }
+
+            @Override
+            public List<GenerationRecord> loadGenerations() {
+                return List.of();
+            }
+
+            @Override
+            public void saveGeneration(GenerationRecord record) {}
         };
         var address = InetSocketAddress.createUnresolved("gateway", 1);
         var gateway = new Gateway(

@@ -55,7 +55,6 @@ class WitnessTest {
     void reportsTheSavedWatermarkAfterARestart() {
         ShardFixture fixture = ShardFixture.createStarted();
         fixture.logIn(1, 0);
-        fixture.advance(200);
         var restarted = new ShardFixture(fixture.savedWatermark);
         assertThat(askWitness(restarted, restarted.operators.get(2), 9)).containsExactly("witness term=1 index=111");
     }

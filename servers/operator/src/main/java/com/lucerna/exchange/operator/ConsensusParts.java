@@ -123,7 +123,7 @@ final class ConsensusParts {
                 : new LogImporter(
                         spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots, gateways);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
-        witnesses = new CommitWitnesses(raft, log, replica);
+        witnesses = new CommitWitnesses(spec, raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
         fitness = new FitnessMonitor(spec, raft, gateways, appender::getDoneBytes, clock.nanoTime());
         orderPort =

@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param isActiveCluster whether this operator's cluster is the one that takes orders
  * @param epoch the epoch in progress
  * @param alarms conditions that need attention, as sentences
+ * @param awaitedServers the operators and gateways that its recovery waits for; absent in a report of an earlier release
  */
 public record OperatorReport(
         int formatVersion,
@@ -34,7 +36,8 @@ public record OperatorReport(
         Execution execution,
         SnapshotStatus snapshots,
         Handoff handoff,
-        List<String> alarms) {
+        List<String> alarms,
+        @Nullable List<String> awaitedServers) {
     public static final int FORMAT_VERSION = 1;
 
     // One release reads the reports of the next during an upgrade.

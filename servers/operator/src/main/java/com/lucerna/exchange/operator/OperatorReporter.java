@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator;
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.consensus.RaftRole;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.feed.FeedAgent;
 import com.lucerna.exchange.operator.replica.Replica;
@@ -30,6 +31,7 @@ final class OperatorReporter {
     private final Replica replica;
     private final EngineAgent engine;
     private final FeedAgent feed;
+    private final RecoveryAlarms recoveryAlarms;
     private volatile OperatorReport report;
     private long rateStartNs;
     private long rateStartCount;
@@ -45,6 +47,7 @@ final class OperatorReporter {
         this.replica = consensus.replica;
         this.engine = engine;
         this.feed = feed;
+        recoveryAlarms = new RecoveryAlarms(spec, raft);
         rateStartNs = clock.nanoTime();
         report = createReport();
         registerGauges(runtime.metrics());
@@ -88,7 +91,8 @@ final class OperatorReporter {
                 describeExecution(),
                 consensus.snapshots.getStatus(),
                 describeHandoff(),
-                listAlarms());
+                listAlarms(),
+                recoveryAlarms.listAwaitedServers());
     }
 
     private OperatorReport.Log describeLog() {
@@ -152,7 +156,17 @@ final class OperatorReporter {
     private List<String> listAlarms() {
         List<String> alarms = new ArrayList<>();
         if (consensus.raftEvents.isRecoveryUnconfirmed()) {
-            alarms.add("Recovery ended without every peer or gateway; a rollback of this disk could be undetected.");
+            alarms.add("Recovery ended without a server that was declared lost; a rollback could be undetected.");
+        }
+        if (!replica.getControlEntries().isRetired()) {
+            recoveryAlarms.addAlarms(alarms);
+            consensus.witnesses.addAlarms(alarms, clock.nanoTime());
+        }
+        int rulesVersion = replica.getSubmittedState().getRulesVersion();
+        if (consensus.sequencer.isAccepting() && rulesVersion < RulesVersion.CURRENT) {
+            alarms.add("The exchange runs rulesVersion=" + rulesVersion
+                    + ", which has known faults. Run 'lucerna upgrade run' to reach rulesVersion="
+                    + RulesVersion.CURRENT + ".");
         }
         if (consensus.restorer.getDivergenceCount() > 0) {
             alarms.add("This operator diverged: " + consensus.restorer.getLastDivergence());

@@ -66,6 +66,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .reachedShardCount(fitness.reachedShardCount())
                 .serviceDelayNs(fitness.serviceDelayNs())
                 .failedDelayNs(fitness.failedDelayNs());
+        parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
     }
 
@@ -98,6 +99,7 @@ final class PeerProtocol implements OperatorLink.Handler {
 
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         recordPeerTime(peerId, status);
+        parts.witnesses.recordPeerEntries(peerId, status);
         if (parts.catchUp.applyPeerStatus(
                 peerId,
                 status.position(),

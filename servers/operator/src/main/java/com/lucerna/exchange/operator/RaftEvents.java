@@ -53,7 +53,7 @@ final class RaftEvents implements RaftListener {
     public void onRecovered(boolean isUnconfirmed) {
         isRecoveryUnconfirmed = isUnconfirmed;
         if (isUnconfirmed) {
-            LOG.warn("Recovered with a majority only; a rollback of this disk could be undetected");
+            LOG.warn("Recovered without a server that was declared lost; a rollback of this disk could be undetected");
         } else {
             LOG.info("Recovered; this operator votes again");
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.AdminRequestSender;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -17,6 +18,7 @@ import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.protocol.sbe.AbortRequestEncoder;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -83,10 +85,10 @@ public final class Upgrade {
     ClusterConfig createCandidate(List<String> hosts, int rulesVersion, Provisioner provisioner) {
         int activeGeneration = findActiveGeneration();
         int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
-        if (Math.abs(rulesVersion - activeRulesVersion) > 1) {
+        if (rulesVersion < activeRulesVersion - 1) {
             throw new UserInputException(
-                    "rulesVersion=" + rulesVersion + " is more than one step from the active rulesVersion="
-                            + activeRulesVersion + "; upgrade one release at a time");
+                    "rulesVersion=" + rulesVersion + " is more than one step below the active rulesVersion="
+                            + activeRulesVersion + "; go back one release at a time");
         }
         return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
     }
@@ -269,7 +271,10 @@ public final class Upgrade {
         int generation = pending.cluster().generation();
         ClusterConfig blue =
                 deployment.loadCluster(deployment.loadCluster(generation).sourceGeneration());
-        try (var _ = new AbortSender(deployment, blue, pending.id())) {
+        try (var _ = new AdminRequestSender(
+                deployment,
+                Node.listOperators(deployment, blue.generation()),
+                writer -> writer.begin(new AbortRequestEncoder()).announcementId(pending.id()))) {
             Waits.waitUntil("generation=" + blue.generation() + " has aborted the handoff", ABORT_TIMEOUT, () -> {
                 if (getStatus(generation).isHandedOff()) {
                     throw new UserInputException(

@@ -81,7 +81,7 @@ public final class ClusterLinks {
         this.directory = directory;
         this.listener = listener;
         long nowNs = context.clock().nanoTime();
-        witness = new Witness(store, nowNs);
+        witness = new Witness(store);
         liveness = new LeaderLiveness(context.clock());
         generation = witness.getWatermark().generation();
         term = witness.getWatermark().term();
@@ -257,11 +257,6 @@ public final class ClusterLinks {
             link.sendHeartbeatIfDue(nowNs);
         }
         liveness.pollTimers(nowNs);
-        witness.saveIfDue(nowNs);
-    }
-
-    public void saveWatermark() {
-        witness.save();
     }
 
     private void updateOperators() {

@@ -1,7 +1,5 @@
 package com.lucerna.exchange.gateway.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.lucerna.exchange.protocol.sbe.WitnessReplyEncoder;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -11,26 +9,30 @@ import org.agrona.collections.Long2LongHashMap;
  * the gateways, which released the acknowledgments, before it votes.
  */
 final class Witness {
-    private static final long SAVE_INTERVAL_NS = MILLISECONDS.toNanos(100);
-
     private final WatermarkStore store;
+    private final WatermarkStore.Writer watermarkWriter;
     private final Long2LongHashMap adoptedTermsByGeneration = new Long2LongHashMap(0);
     private final Int2ObjectHashMap<Watermark> commitsByGeneration = new Int2ObjectHashMap<>();
     private int generation;
     private long term;
     private long logIndex;
     private long position;
-    private boolean isSaved = true;
-    private long lastSaveNs;
 
-    Witness(WatermarkStore store, long nowNs) {
+    Witness(WatermarkStore store) {
         this.store = store;
         Watermark saved = store.load();
         generation = saved.generation();
         term = saved.term();
         logIndex = saved.logIndex();
         position = saved.position();
-        lastSaveNs = nowNs;
+        watermarkWriter = store.createWriter();
+        for (GenerationRecord record : store.loadGenerations()) {
+            if (record.adoptedTerm() > 0) {
+                adoptedTermsByGeneration.put(record.generation(), record.adoptedTerm());
+            }
+            commitsByGeneration.put(
+                    record.generation(), new Watermark(record.generation(), record.term(), record.logIndex(), 0));
+        }
     }
 
     Watermark getWatermark() {
@@ -47,13 +49,13 @@ final class Witness {
     }
 
     void recordRelease(int outputGeneration, long outputTerm, long outputLogIndex, long outputPosition) {
+        position = Math.max(position, outputPosition);
         if (Watermark.isAfter(outputGeneration, outputTerm, outputLogIndex, generation, term, logIndex)) {
             generation = outputGeneration;
             term = outputTerm;
             logIndex = outputLogIndex;
-            isSaved = false;
+            watermarkWriter.saveWatermark(generation, term, logIndex, position);
         }
-        position = Math.max(position, outputPosition);
     }
 
     /** Remembers a committed entry that has effects outside its cluster, unless its term has been superseded. */
@@ -61,6 +63,7 @@ final class Witness {
         var entry = new Watermark(entryGeneration, entryTerm, entryIndex, 0);
         if (isTermCurrent(entryGeneration, entryTerm) && entry.isAfter(getWitnessedEntry(entryGeneration))) {
             commitsByGeneration.put(entryGeneration, entry);
+            store.saveGeneration(new GenerationRecord(entryGeneration, 0, entryTerm, entryIndex));
             if (entryGeneration == generation) {
                 recordRelease(entryGeneration, entryTerm, entryIndex, 0);
             }
@@ -71,6 +74,7 @@ final class Witness {
     void adoptTerm(int requestGeneration, long requestTerm) {
         if (requestTerm > adoptedTermsByGeneration.get(requestGeneration)) {
             adoptedTermsByGeneration.put(requestGeneration, requestTerm);
+            store.saveGeneration(new GenerationRecord(requestGeneration, requestTerm, 0, 0));
         }
     }
 
@@ -85,17 +89,5 @@ final class Witness {
     private Watermark getWitnessedEntry(int entryGeneration) {
         Watermark commit = commitsByGeneration.getOrDefault(entryGeneration, Watermark.NONE);
         return entryGeneration == generation && getWatermark().isAfter(commit) ? getWatermark() : commit;
-    }
-
-    void saveIfDue(long nowNs) {
-        if (!isSaved && nowNs - lastSaveNs >= SAVE_INTERVAL_NS) {
-            lastSaveNs = nowNs;
-            save();
-        }
-    }
-
-    void save() {
-        isSaved = true;
-        store.save(getWatermark());
     }
 }

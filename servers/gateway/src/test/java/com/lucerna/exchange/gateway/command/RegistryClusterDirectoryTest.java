@@ -10,7 +10,9 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
+import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -106,11 +108,32 @@ class RegistryClusterDirectoryTest {
     @Test
     void keepsTheHighestWatermarkAndSurvivesADamagedFile() throws IOException {
         var store = new FileWatermarkStore(directory);
-        store.save(new Watermark(2, 1, 5, 50));
-        store.save(new Watermark(1, 9, 9, 40));
+        store.createWriter().saveWatermark(2, 1, 5, 50);
+        store.createWriter().saveWatermark(1, 9, 9, 40);
         store.writeFile();
+        Files.delete(directory.resolve("witness-v1"));
         assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 1, 5, 50));
         Files.writeString(directory.resolve("watermark.json"), "format_ver");
         assertThat(new FileWatermarkStore(directory).load()).isEqualTo(Watermark.NONE);
+    }
+
+    @Test
+    void keepsWhatItWitnessedWhenTheProcessEndsWithoutASync() throws IOException {
+        var store = new FileWatermarkStore(directory);
+        WatermarkStore.Writer writer = store.createWriter();
+        writer.saveWatermark(1, 3, 5, 50);
+        writer.saveWatermark(1, 3, 6, 51);
+        store.saveGeneration(new GenerationRecord(2, 7, 0, 0));
+        store.saveGeneration(new GenerationRecord(2, 0, 4, 9));
+        byte[] bytes = Files.readAllBytes(directory.resolve("witness-v1"));
+
+        var restarted = new FileWatermarkStore(directory);
+        assertThat(restarted.load()).isEqualTo(new Watermark(1, 3, 6, 51));
+        assertThat(restarted.loadGenerations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
+
+        bytes[Long.BYTES] ^= 1;
+        Path tornDirectory = Files.createDirectory(directory.resolve("torn"));
+        Files.write(tornDirectory.resolve("witness-v1"), bytes);
+        assertThat(new FileWatermarkStore(tornDirectory).load()).isEqualTo(new Watermark(1, 3, 5, 50));
     }
 }

@@ -2,32 +2,49 @@ package com.lucerna.exchange.operator.replica;
 
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
+import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Has a gateway witness each epoch end and handoff entry. A rollback can lose a committed entry that no gateway knows of,
- * so a snapshot, an ABORT certificate and the export of COMMIT wait for {@link ControlEntries#isWitnessed}.
+ * so a snapshot, an ABORT certificate and the export of COMMIT wait for {@link ControlEntries#isWitnessed}. A snapshot
+ * also goes ahead once a peer has such a witness, or every operator holds the entry, so it does not depend on gateways.
  */
 public final class CommitWitnesses {
-    private static final Logger LOG = LoggerFactory.getLogger(CommitWitnesses.class);
     private static final long RESEND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Checkpoints must go on without gateways. A handoff need not, since nobody can trade. */
-    private static final long SNAPSHOT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private record Entry(long term, long index) {
+        static final Entry NONE = new Entry(0, 0);
 
+        Entry selectLater(Entry other) {
+            return term > other.term || (term == other.term && index >= other.index) ? this : other;
+        }
+    }
+
+    private final int operatorId;
     private final RaftNode raft;
     private final RaftLog log;
     private final ControlEntries controlEntries;
 
+    /** The last committed entry on the disk of each peer. */
+    private final Entry[] peerEntries;
+
+    private Entry witnessedEntry = Entry.NONE;
+    private Entry peerWitnessedEntry = Entry.NONE;
     private boolean isWaiting;
-    private boolean hasTimedOut;
     private long waitStartNs;
     private long sentIndex;
     private long sentNs;
 
-    public CommitWitnesses(RaftNode raft, RaftLog log, Replica replica) {
+    public CommitWitnesses(OperatorSpec spec, RaftNode raft, RaftLog log, Replica replica) {
+        operatorId = spec.operatorId();
+        peerEntries = new Entry[spec.getOperatorCount()];
+        Arrays.fill(peerEntries, Entry.NONE);
         this.raft = raft;
         this.log = log;
         this.controlEntries = replica.getControlEntries();
@@ -36,8 +53,11 @@ public final class CommitWitnesses {
     /** Returns the index of a committed entry of the current term that the gateways must be told of now, or 0. */
     public long pollNoticeIndex(long nowNs) {
         long controlIndex = controlEntries.getLastControlIndex();
-        long commitIndex = raft.getCommitIndex();
-        if (controlEntries.isWitnessed(controlIndex) || !raft.hasLiveLeader() || !isOfCurrentTerm(commitIndex)) {
+        if (controlEntries.hasWaitingSnapshot()) {
+            controlEntries.saveSnapshotThrough(findIndexSafeWithoutGateway());
+        }
+        long commitIndex = controlEntries.isWitnessed(controlIndex) ? 0 : getNoticeIndex();
+        if (commitIndex == 0) {
             isWaiting = false;
             return 0;
         }
@@ -48,25 +68,60 @@ public final class CommitWitnesses {
             sentIndex = commitIndex;
             sentNs = nowNs;
         }
-        if (!hasTimedOut && nowNs - waitStartNs > SNAPSHOT_TIMEOUT_NS) {
-            hasTimedOut = true;
-            LOG.warn(
-                    "No gateway witnesses logIndex={}; saving snapshots without witnesses until one answers",
-                    controlIndex);
-        }
-        if (hasTimedOut) {
-            controlEntries.saveWaitingSnapshot();
-        }
         return isDue ? commitIndex : 0;
+    }
+
+    /** Returns the commit index if a gateway may witness it, or 0. */
+    public long getNoticeIndex() {
+        return raft.hasLiveLeader() && isOfCurrentTerm(raft.getCommitIndex()) ? raft.getCommitIndex() : 0;
+    }
+
+    public void addAlarms(List<String> alarms, long nowNs) {
+        if (isWaiting && controlEntries.hasWaitingSnapshot() && nowNs - waitStartNs > ALARM_DELAY_NS) {
+            alarms.add("The checkpoint waits until a gateway is reachable or every operator has the epoch's end.");
+        }
+    }
+
+    public void encodeEntries(PeerStatusEncoder status) {
+        long heldIndex = getHeldIndex();
+        status.heldTerm(heldIndex < log.getBaseIndex() ? 0 : log.getTerm(heldIndex))
+                .heldIndex(heldIndex)
+                .witnessedTerm(witnessedEntry.term())
+                .witnessedIndex(witnessedEntry.index());
+    }
+
+    public void recordPeerEntries(int peerId, PeerStatusDecoder status) {
+        peerEntries[peerId] = new Entry(status.heldTerm(), status.heldIndex());
+        peerWitnessedEntry = peerWitnessedEntry.selectLater(new Entry(status.witnessedTerm(), status.witnessedIndex()));
+    }
+
+    private long getHeldIndex() {
+        return Math.min(raft.getCommitIndex(), log.getDurableIndex());
+    }
+
+    private long findIndexSafeWithoutGateway() {
+        long indexOnAllDisks = getHeldIndex();
+        for (int peerId = 0; peerId < peerEntries.length; peerId++) {
+            if (peerId != operatorId) {
+                indexOnAllDisks = Math.min(indexOnAllDisks, findCommonIndex(peerEntries[peerId]));
+            }
+        }
+        return Math.max(indexOnAllDisks, findCommonIndex(peerWitnessedEntry));
+    }
+
+    /** Returns an index through which the committed log equals any log that has {@code entry}, or 0. */
+    private long findCommonIndex(Entry entry) {
+        long index = Math.min(entry.index(), raft.getCommitIndex());
+        return index >= log.getBaseIndex() && log.getTerm(index) == entry.term() ? index : 0;
     }
 
     /** Handles a shard's report of the latest entry of this cluster that it knows, and of the cluster that it follows. */
     public void onWitnessReply(long entryTerm, long entryIndex, int activeGeneration) {
-        hasTimedOut = false;
         controlEntries.observeActiveGeneration(activeGeneration);
         long index = Math.min(entryIndex, raft.getCommitIndex());
         if (entryTerm == raft.getTerm() && isOfCurrentTerm(index)) {
             isWaiting = false;
+            witnessedEntry = witnessedEntry.selectLater(new Entry(entryTerm, index));
             controlEntries.markWitnessed(index);
         }
     }

@@ -72,17 +72,16 @@ public final class ControlEntries {
     /** Saves {@code epoch} once its end is witnessed. */
     void offerSnapshot(FrozenEpoch epoch) {
         unwitnessedEpoch = epoch;
-        saveSnapshotIfWitnessed();
+        saveSnapshotThrough(witnessedIndex);
     }
 
-    private void saveSnapshotIfWitnessed() {
-        if (unwitnessedEpoch != null && isWitnessed(unwitnessedEpoch.address().index())) {
-            saveWaitingSnapshot();
-        }
+    boolean hasWaitingSnapshot() {
+        return unwitnessedEpoch != null;
     }
 
-    void saveWaitingSnapshot() {
-        if (unwitnessedEpoch != null) {
+    /** Saves the waiting snapshot if its epoch ends at or before {@code safeIndex}, which survives a rollback. */
+    void saveSnapshotThrough(long safeIndex) {
+        if (unwitnessedEpoch != null && unwitnessedEpoch.address().index() <= safeIndex) {
             snapshots.saveSnapshot(unwitnessedEpoch);
             unwitnessedEpoch = null;
         }
@@ -91,7 +90,7 @@ public final class ControlEntries {
     /** Records that the committed entries up to {@code index} survive a rollback; see {@link CommitWitnesses}. */
     void markWitnessed(long index) {
         witnessedIndex = Math.max(witnessedIndex, Math.min(index, progress.getSubmittedIndex()));
-        saveSnapshotIfWitnessed();
+        saveSnapshotThrough(witnessedIndex);
     }
 
     public boolean isWitnessed(long index) {

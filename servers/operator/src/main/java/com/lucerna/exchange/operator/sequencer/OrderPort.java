@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.LossDeclarationDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusEncoder;
 import com.lucerna.exchange.protocol.sbe.ProbeReplyDecoder;
@@ -29,8 +30,10 @@ import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,6 +120,9 @@ public final class OrderPort extends FrameListener {
             // The time in which this operator did not read does not count as the silence of a shard.
             shard.isHeard |= hasPaused || isReadingPaused || isNewLeader || !sequencer.isAccepting();
             checkShard(shard, nowNs);
+            if (isNewLeader) {
+                introduceLog(shard);
+            }
             sendControlStatusIfDue(shard, nowNs);
             sendStatusWithProbe(shard);
         }
@@ -180,10 +186,14 @@ public final class OrderPort extends FrameListener {
 
     /** Asks every connected shard to witness a committed entry. */
     public void sendCommitNotice(long term, long logIndex) {
-        sendToShards(writer.begin(new CommitNoticeEncoder())
+        sendToShards(encodeCommitNotice(term, logIndex));
+    }
+
+    private CommitNoticeEncoder encodeCommitNotice(long term, long logIndex) {
+        return writer.begin(new CommitNoticeEncoder())
                 .generation(spec.getGeneration())
                 .term(term)
-                .logIndex(logIndex));
+                .logIndex(logIndex);
     }
 
     private void sendToShards(MessageEncoderFlyweight message) {
@@ -239,6 +249,9 @@ public final class OrderPort extends FrameListener {
             abortRequestHandler.accept(frame.decode(new AbortRequestDecoder()).announcementId());
             sendStatus(link, 0);
             link.flush();
+        } else if (link.getPeer().role() == PeerIdentity.Role.ADMINISTRATOR
+                && frame.getTemplateId() == LossDeclarationDecoder.TEMPLATE_ID) {
+            declareLost(frame.decode(new LossDeclarationDecoder()));
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
             attachShard(link, getOwnShard(link, frame.decode(helloDecoder).shardId()));
@@ -251,6 +264,26 @@ public final class OrderPort extends FrameListener {
             link.setAttachment(shard);
         } else {
             throw frame.createUnexpectedError();
+        }
+    }
+
+    private void declareLost(LossDeclarationDecoder declaration) {
+        LOG.warn(
+                "The administrator declared a server lost: operatorId={} gatewayIndex={}",
+                declaration.operatorId(),
+                declaration.gatewayIndex());
+        raft.declareLost(
+                Set.of(declaration.operatorId()),
+                spec.listShardIds().stream()
+                        .filter(shardId -> shardId / Limits.MAX_SHARDS_PER_GATEWAY == declaration.gatewayIndex())
+                        .collect(Collectors.toSet()));
+    }
+
+    /** A shard that follows a leader counts as a witness, so it first learns what a lost disk of its own may have held. */
+    private void introduceLog(Shard shard) {
+        long commitIndex = status.role() == OperatorRole.LEADER ? witnesses.getNoticeIndex() : 0;
+        if (shard.link != null && commitIndex > 0) {
+            writer.send(shard.link, encodeCommitNotice(raft.getTerm(), commitIndex));
         }
     }
 
@@ -270,6 +303,7 @@ public final class OrderPort extends FrameListener {
         shard.isHeard = true;
         link.setAttachment(shard);
         link.setReadEnabled(!isReadingPaused);
+        introduceLog(shard);
         sendStatusWithProbe(shard);
     }
 
@@ -304,7 +338,12 @@ public final class OrderPort extends FrameListener {
             case WitnessReplyDecoder.TEMPLATE_ID -> {
                 WitnessReplyDecoder reply = frame.decode(new WitnessReplyDecoder());
                 if (reply.generation() == spec.getGeneration()) {
-                    raft.onWitnessReport(shard.id, reply.term(), reply.releasedTerm(), reply.releasedLogIndex());
+                    raft.onWitnessReport(
+                            shard.id,
+                            reply.term(),
+                            reply.releasedTerm(),
+                            reply.releasedLogIndex(),
+                            reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0);
                     witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex(), reply.activeGeneration());
                 }
             }

@@ -135,7 +135,8 @@ public final class LeaderFixture implements AutoCloseable {
                 coordinator,
                 registry,
                 new LogSpace(() -> logFreeBytes, logFreeBytes));
-        var port = new OrderPort(spec, raft, sequencer, new CommitWitnesses(raft, log, replica), gateways, _ -> {}, 0);
+        var port = new OrderPort(
+                spec, raft, sequencer, new CommitWitnesses(spec, raft, log, replica), gateways, _ -> {}, 0);
         releaser = new OutputReleaser(1, raft, replica, pipeline, port, () -> {});
         engine = new EngineAgent(pipeline, new FeedQueries(16), clock, () -> {}, metrics);
         replica.loadState(

@@ -5,8 +5,6 @@ import com.lucerna.exchange.gateway.Gateway;
 import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.gateway.GatewayShard;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
-import com.lucerna.exchange.gateway.cluster.Watermark;
-import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.feed.RelayTree;
 import com.lucerna.exchange.simulator.runtime.SimulatedProcess;
 import com.lucerna.exchange.telemetry.Metrics;
@@ -17,12 +15,13 @@ import java.util.List;
 
 /** A production gateway. */
 public final class GatewayServer extends Server {
-    private static final long MAX_SAVE_DELAY_MS = 200;
+    /** A gateway syncs its watermark at the multiples of this time. */
+    public static final long SYNC_INTERVAL_MS = 200;
 
     private final int index;
     private final ClusterDirectory directory;
     private final List<GatewayShard> shards = new ArrayList<>();
-    private Watermark savedWatermark = Watermark.NONE;
+    private SimulatedWatermarkStore watermarkStore = new SimulatedWatermarkStore(scheduler);
 
     public GatewayServer(Environment environment, int index, ClusterDirectory directory) {
         super(
@@ -42,7 +41,7 @@ public final class GatewayServer extends Server {
                 List.of(environment.identity().getMasterSecret()),
                 GatewaySettings.SMALL,
                 directory,
-                createWatermarkStore(process),
+                watermarkStore,
                 new Metrics());
         gateway.setRelays(RelayTree.listSources(environment.identity().getConfig(), index));
         gateway.setShardCount(config.shardCount());
@@ -57,23 +56,16 @@ public final class GatewayServer extends Server {
         }
     }
 
-    /** Saves in the background, so a crash loses the latest watermarks. */
-    private WatermarkStore createWatermarkStore(SimulatedProcess process) {
-        return new WatermarkStore() {
-            @Override
-            public Watermark load() {
-                return savedWatermark;
-            }
+    @Override
+    void onPowerLoss() {
+        watermarkStore.dropUnsyncedSaves();
+    }
 
-            @Override
-            public void save(Watermark watermark) {
-                scheduler.scheduleAfterMs(scheduler.getRandom().nextLong(MAX_SAVE_DELAY_MS), () -> {
-                    if (process.isAlive() && watermark.isAfter(savedWatermark)) {
-                        savedWatermark = watermark;
-                    }
-                });
-            }
-        };
+    /** Kills the gateway and empties its disk; the returned action starts it. */
+    public Runnable wipeDisk() {
+        Runnable restart = kill();
+        watermarkStore = new SimulatedWatermarkStore(scheduler);
+        return restart;
     }
 
     /** Starts to move the clients to other gateways; the returned action restarts the gateway. */

@@ -36,6 +36,9 @@ public abstract class Server {
     /** Returns whether a fault that was injected entitles the program to stop with {@code failure}. */
     abstract boolean isFailureExpected(Throwable failure);
 
+    /** Drops the unsynced writes that are on no simulated disk. */
+    void onPowerLoss() {}
+
     public final Host getHost() {
         return host;
     }
@@ -74,7 +77,9 @@ public abstract class Server {
 
     /** Cuts the host's power until the returned action runs. */
     public final Runnable cutPower() {
-        return stopProcess(SimulatedProcess::cutPower);
+        Runnable restart = stopProcess(SimulatedProcess::cutPower);
+        onPowerLoss();
+        return restart;
     }
 
     private Runnable stopProcess(Consumer<SimulatedProcess> action) {

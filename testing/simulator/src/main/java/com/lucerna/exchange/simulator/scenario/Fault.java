@@ -89,9 +89,6 @@ public enum Fault {
 
     /** Returns whether the fault defeats the detection of a simultaneous rollback (docs/recovery.md, Limits). */
     boolean hidesRollback() {
-        return target == Target.GATEWAY
-                || this == ISOLATE_FROM_GATEWAYS
-                || this == CLOCK_FORWARD
-                || this == CLOCK_BACKWARD;
+        return this == GATEWAY_POWER_LOSS;
     }
 }

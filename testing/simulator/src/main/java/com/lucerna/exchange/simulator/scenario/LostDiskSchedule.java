@@ -20,6 +20,14 @@ final class LostDiskSchedule {
     private static final List<Fault> ABSENCE_FAULTS =
             List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.ISOLATE_FROM_PEERS, Fault.BLOCK_OUTBOUND);
 
+    private static final List<Fault> CONCURRENT_FAULTS = List.of(
+            Fault.GATEWAY_KILL,
+            Fault.GATEWAY_PAUSE,
+            Fault.GATEWAY_PARTITION,
+            Fault.ISOLATE_FROM_GATEWAYS,
+            Fault.CLOCK_FORWARD,
+            Fault.CLOCK_BACKWARD);
+
     private LostDiskSchedule() {}
 
     /** {@code advanceToLoss} runs the simulation from the start of the lag to the moment of the loss. */
@@ -43,6 +51,11 @@ final class LostDiskSchedule {
                 simulation.gateways.stream().map(Server::getHost).toList());
         simulation.runForMs(scheduler.getRandom().nextBoolean() ? 0 : scheduler.drawLogUniform(1, 50));
         Runnable endAbsence = injectOnEach(injector, ABSENCE_FAULTS, cluster, holders);
+        for (int count = scheduler.getRandom().nextInt(4); count > 0; count--) {
+            scheduler.scheduleAfterMs(
+                    scheduler.drawLogUniform(1, 6_000),
+                    injector.injectFault(injector.pickElement(CONCURRENT_FAULTS), cluster, victim));
+        }
         injector.injectFault(injector.pickElement(LOSS_FAULTS), cluster, victim).run();
         scheduler.scheduleAfterMs(scheduler.drawLogUniform(1, 50), endLag);
         scheduler.scheduleAfterMs(scheduler.drawLogUniform(10, 2_000), releaseOutputs);

@@ -68,6 +68,33 @@ final class OutageRunbookTest extends RunbookFixture {
     }
 
     @Test
+    void tradingResumesWithoutAnOperatorAndAGatewayOnceOneIsDeclaredLost() throws Exception {
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            Node leader = cluster.waitForLeader();
+            List<Node> followers = exchange.listFollowers(leader);
+            List.of(Node.ofGateway(1), leader, followers.getFirst()).forEach(cluster::killNode);
+            cluster.startNode(followers.getFirst());
+            Waits.waitUntil(
+                    "the alarm names both missing servers",
+                    TestExchange.TIMEOUT,
+                    () -> cluster.getStatusClient()
+                            .readStatus(followers.getFirst())
+                            .filter(status ->
+                                    status.path("alarms").toString().contains(leader.getName() + " or gateway-1"))
+                            .isPresent());
+            assertThat(cluster.findLeader()).isEmpty();
+
+            new DocumentedCommands(
+                            "recovery.md", directory, exchange.getDeployment().directory())
+                    .setVariable("NODE", "gateway-1")
+                    .runBlock("Missing evidence", 0);
+            cluster.waitForLeader();
+            assertThat(trader.getOpenOrders(MARKET_ID)).isEmpty();
+            assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.OK);
+        }
+    }
+
+    @Test
     void commandLineExampleTrades() throws Exception {
         String output = new DocumentedCommands(
                         "clients.md", directory, exchange.getDeployment().directory())

@@ -1,9 +1,7 @@
-package com.lucerna.exchange.launcher.upgrade;
+package com.lucerna.exchange.launcher;
 
-import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.operator.link.FrameWriter;
-import com.lucerna.exchange.protocol.sbe.AbortRequestEncoder;
 import com.lucerna.exchange.transport.AgentLoop;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
@@ -12,26 +10,34 @@ import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.TlsCredentials;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Until closed, sends the administrator's abort request to every operator of a cluster, again after each restart. */
-final class AbortSender implements Agent, LinkListener, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(AbortSender.class);
+/** Until closed, sends a request of the administrator to operators, again after each restart. */
+public final class AdminRequestSender implements Agent, LinkListener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminRequestSender.class);
     private static final long REDIAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final AgentLoop loop = new AgentLoop("abort-sender", error -> LOG.error("Cannot request the abort", error));
+    private final AgentLoop loop =
+            new AgentLoop("admin-request-sender", error -> LOG.error("Cannot send the request", error));
     private final Network network;
-    private final long announcementId;
+    private final Function<FrameWriter, MessageEncoderFlyweight> requestEncoder;
     private final ArrayDeque<InetSocketAddress> unconnected = new ArrayDeque<>();
     private long nextDialNs = System.nanoTime();
 
-    AbortSender(Deployment deployment, ClusterConfig cluster, long announcementId) {
-        this.announcementId = announcementId;
-        cluster.operators()
+    public AdminRequestSender(
+            Deployment deployment,
+            List<Node> operators,
+            Function<FrameWriter, MessageEncoderFlyweight> requestEncoder) {
+        this.requestEncoder = requestEncoder;
+        operators.stream()
+                .map(node -> deployment.loadCluster(node.generation()).getOperator(node.id()))
                 .forEach(operator -> unconnected.add(new InetSocketAddress(operator.host(), operator.orderPort())));
         network = loop.createNetwork(TlsCredentials.load(deployment, Deployment.ADMINISTRATOR_NAME));
         loop.start(this);
@@ -52,7 +58,7 @@ final class AbortSender implements Agent, LinkListener, AutoCloseable {
     @Override
     public void onOpen(Link link) {
         var writer = new FrameWriter();
-        writer.send(link, writer.begin(new AbortRequestEncoder()).announcementId(announcementId));
+        writer.send(link, requestEncoder.apply(writer));
         link.flush();
     }
 
@@ -68,7 +74,7 @@ final class AbortSender implements Agent, LinkListener, AutoCloseable {
 
     @Override
     public String roleName() {
-        return "abort-sender";
+        return "admin-request-sender";
     }
 
     @Override
