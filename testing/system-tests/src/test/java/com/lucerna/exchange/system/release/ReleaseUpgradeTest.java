@@ -3,6 +3,7 @@ package com.lucerna.exchange.system.release;
 import static com.lucerna.exchange.system.cluster.TestExchange.TIMEOUT;
 import static com.lucerna.exchange.system.release.Build.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
@@ -25,17 +26,22 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Takes over an exchange that the last release created and ran, with open positions, a resting order, a paid withdrawal
+ * Takes over an exchange that a release created and ran, with open positions, a resting order, a paid withdrawal
  * and a pending one. Each step is a command of one of the two builds, as an administrator would run it.
  */
+@ParameterizedClass
+@EnumSource(Release.class)
 final class ReleaseUpgradeTest {
     private static final long MAX_GAP_MS = 1_000;
 
@@ -46,10 +52,13 @@ final class ReleaseUpgradeTest {
     private static Path directory;
     private static String expectedAccountOutputs;
 
-    @BeforeAll
-    static void recordReleasedExchange() {
-        release = Build.buildRelease(Release.FIRST);
-        directory = rootDirectory.resolve("released");
+    @Parameter
+    private Release version;
+
+    @BeforeParameterizedClassInvocation
+    static void recordReleasedExchange(Release version) {
+        release = Build.buildRelease(version);
+        directory = rootDirectory.resolve(version.name());
         release.runCommand(directory, "init --base-port 0 --epoch-s 2 --election-timeout-ms 300");
         // 'cluster up' detaches the servers, so they would outlive an interrupted test.
         Runtime.getRuntime().addShutdownHook(new Thread(ReleaseUpgradeTest::killServers));
@@ -83,8 +92,10 @@ final class ReleaseUpgradeTest {
 
     @BeforeEach
     void copyReleasedData(TestInfo test) {
-        directory = rootDirectory.resolve(test.getTestMethod().orElseThrow().getName());
-        Build.runProcess(List.of("cp", "-a", rootDirectory.resolve("released").toString(), directory.toString()));
+        directory = rootDirectory.resolve(
+                version + "-" + test.getTestMethod().orElseThrow().getName());
+        Build.runProcess(
+                List.of("cp", "-a", rootDirectory.resolve(version.name()).toString(), directory.toString()));
     }
 
     @AfterEach
@@ -99,7 +110,7 @@ final class ReleaseUpgradeTest {
         long upgradeTimeMs;
         try (var releasedTrader = new TraderProcess(release, deployment, 2, 5);
                 var currentTrader = new TraderProcess(CURRENT, deployment, 3, 7)) {
-            assertThat(countReleasedServers()).isEqualTo(6);
+            assertThat(countReleasedServers()).isEqualTo(version.serverCount);
             upgradeTimeMs = System.currentTimeMillis();
             System.out.print(CURRENT.runCommand(directory, "upgrade run --timeout-s 180"));
             assertThat(countReleasedServers()).isZero();
@@ -113,7 +124,15 @@ final class ReleaseUpgradeTest {
                     .isLessThanOrEqualTo(MAX_GAP_MS);
         }
         checkDataWithReleasedCommands();
-        checkImportedFills(5, upgradeTimeMs);
+        assertThat(CURRENT.runCommand(directory, "cluster status")).doesNotContain("runs rulesVersion=");
+        if (version == Release.FIRST) {
+            checkImportedFills(5, upgradeTimeMs);
+        } else {
+            assertThat(callExchange(5, client -> new HistoryClient(client).readPage(HistoryQuery.FILLS))
+                            .gaps())
+                    .isEmpty();
+        }
+        checkFillsAddUpToPosition(5);
     }
 
     /** The archive starts with the new cluster, and takes the earlier fills from a released gateway's file. */
@@ -127,6 +146,9 @@ final class ReleaseUpgradeTest {
                     && page.gaps().getFirst().toTimeMs() <= first.timeMs()
                     && first.timeMs() < upgradeTimeMs;
         });
+    }
+
+    private static void checkFillsAddUpToPosition(int buyerId) {
         long positionLots = 0;
         for (AccountEvent.Fill fill : callExchange(
                 buyerId,
@@ -146,6 +168,7 @@ final class ReleaseUpgradeTest {
 
     @Test
     void letsReleasedGatewaysSaveTheirFillsWhenItStopsTheCluster() {
+        assumeThat(version).as("only its gateways kept fills").isEqualTo(Release.FIRST);
         release.runCommand(directory, "cluster up");
         CURRENT.runCommand(directory, "cluster down");
         assertThat(directory.resolve("data/gateway-0/fill-history")).isNotEmptyFile();
@@ -154,7 +177,9 @@ final class ReleaseUpgradeTest {
     @Test
     void opensReleasedDataByColdStart() {
         CURRENT.runCommand(directory, "cluster up");
-        assertThat(readRulesVersion()).isEqualTo(RulesVersion.V2);
+        assertThat(readRulesVersion()).isEqualTo(version.rulesVersion);
+        assertThat(CURRENT.runCommand(directory, "cluster status"))
+                .contains("runs rulesVersion=" + version.rulesVersion);
         waitForCheckpoint();
         checkDataWithReleasedCommands();
     }
