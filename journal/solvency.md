@@ -49,7 +49,7 @@ sold to a colluder at the band's edge, which moved 5,000 out while it could with
 | --- | --- |
 | Require full collateral after a reducing fill too | A leveraged account could close nothing while one market is stale |
 | Keep the ratio of equity to collateral | At 50x it allows a loss of 0.02% of a live position, which is less than the taker fee |
-| Without full collateral, lose at most the maintenance margin that the fill frees; add that margin to the collateral | Chosen. A round trip cannot go below the stale notional. Positions opened earlier can still pass on their maintenance margin, once |
+| Without full collateral, lose at most the maintenance margin that the fill frees; add that margin to the collateral | Chosen. A round trip cannot go below the stale notional. Positions opened earlier could still pass on their maintenance margin, [until rules version 4](bugs/kb04-margin-passed-beside-stale-position.md) |
 
 ## One person on both sides of a gap
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.List;
@@ -122,6 +123,20 @@ final class GainHoldScenarioTest extends ScenarioSupport {
         reportPrice(1, 59);
         driver.drainPendingWork();
         assertThat(Stream.of(LAST, C).map(this::getCash)).containsExactly(convertToCash(5000), convertToCash(51_000));
+    }
+
+    @Test
+    void accountUnderItsMarginKeepsTheMarginOfItsOtherPositions() {
+        createTrader(LAST, 11_000);
+        createTrader(B, 50_000);
+        executeTrade(LAST, B, 1000, 100);
+        executeTrade(2, LAST, B, 100, 100);
+        placeOrder(B, Side.BUY, 1000, 89.4);
+        driver.advanceTime(5000);
+        reportPrice(1, 93);
+        assertThat(placeOrder(LAST, Side.SELL, 1000, 89.4).filledLots()).isZero();
+        placeOrder(B, Side.BUY, 1000, 89.5);
+        assertThat(placeOrder(LAST, Side.SELL, 1000, 89.5).filledLots()).isEqualTo(1000);
     }
 
     /** Leaves LAST with 10,000 lots in the halted market 2, and the equity that remains after market 1 moves. */

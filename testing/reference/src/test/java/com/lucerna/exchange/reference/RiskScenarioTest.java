@@ -175,8 +175,9 @@ final class RiskScenarioTest extends ScenarioSupport {
         executeTrade(A, B, 100, 100);
         placeOrder(B, Side.BUY, 100, 89);
         driver.takeOutputs();
-        reportPrice(1, 89.5);
+        reportPrice(1, 89);
         assertThat(takeTrades()).containsExactly("100@89");
+        assertThat(driver.queryExchange().deleverageCount()).isZero();
         assertThat(getCash(A)).isZero();
         assertThat(getCash(B)).isEqualTo(convertToCash(51_100));
         assertThat(getCash(Limits.INSURANCE_ACCOUNT_ID)).isEqualTo(convertToCash(4900));

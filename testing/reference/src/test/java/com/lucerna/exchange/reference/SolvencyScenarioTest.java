@@ -3,11 +3,13 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.List;
@@ -63,18 +65,19 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void fundPaysForTheDeficitOfAPriceGapAndAsMuchSlippage() {
+    void fundPaysForTheDeficitOfAPriceGapButNotForSlippage() {
         createTrader(A, 1000);
         createAmpleTraders(B);
         driver.depositCash(FUND, convertToCash(5000));
         executeTrade(A, B, 100, 100);
-        placeOrder(B, Side.BUY, 60, 88);
-        placeOrder(B, Side.BUY, 40, 87.99);
+        placeOrder(B, Side.BUY, 60, 89);
+        placeOrder(B, Side.BUY, 40, 88.99);
         driver.takeOutputs();
         reportPrice(1, 89);
-        assertThat(takeTrades()).containsExactly("60@88", "40@89");
+        assertThat(takeTrades()).containsExactly("60@89", "40@89");
         assertThat(getCash(A)).isZero();
-        assertThat(getCash(FUND)).isEqualTo(convertToCash(4840));
+        assertThat(driver.queryExchange().deleverageCount()).isEqualTo(1);
+        assertThat(getCash(FUND)).isEqualTo(convertToCash(4900));
     }
 
     @Test
@@ -197,6 +200,50 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         assertThat(getCash(A)).isEqualTo(convertToCash(10_000));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marginOfALivePositionCannotLeaveAnAccountWithAStalePosition(boolean isMaker) {
+        openLiveAndStalePositions();
+        placeOrder(isMaker ? A : B, isMaker ? Side.SELL : Side.BUY, 1000, 95);
+        placeOrder(isMaker ? B : A, isMaker ? Side.BUY : Side.SELL, 1000, 95);
+        assertThat(driver.queryAccount(A).equity()).isEqualTo(convertToCash(11_000));
+        driver.sendCommand(B, Commands.encodeMassCancel(0, SideFilter.BOTH));
+        assertThat(sellToColluder(1, 1000, 99)).isEqualTo(1000);
+    }
+
+    @Test
+    void accountWithoutFullCollateralClosesOnlyIfTheOtherPartyGainsNothing() {
+        parameters.takerFeePpm = 500;
+        parameters.makerFeePpm = -100;
+        openLiveAndStalePositions();
+        reportPrice(1, 98);
+        applyParameters();
+        assertThat(sellToColluder(1, 10, 98)).isZero();
+        assertThat(sellToColluder(1, 10, 98.01)).isEqualTo(10);
+    }
+
+    @Test
+    void liquidationPassesNoCollateralOfAStalePositionToABid() {
+        openLiveAndStalePositions();
+        placeOrder(B, Side.BUY, 1000, 90);
+        driver.takeOutputs();
+        reportPrice(1, 94);
+        assertThat(takeTrades()).containsExactly("1000@94");
+        assertThat(getCash(A)).isEqualTo(convertToCash(5000));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb03", message = "equity of both accounts")
+    void oneOwnerOfBothSidesGainsNothingFromAPriceGap() {
+        driver.depositCash(FUND, convertToCash(15_000));
+        createTrader(A, 10_000);
+        createTrader(B, 10_000);
+        executeTrade(A, B, 1000, 100);
+        reportPrice(1, 75);
+        driver.drainPendingWork();
+        assertThat(getCash(A) + getCash(B)).as("equity of both accounts").isEqualTo(convertToCash(20_000));
+    }
+
     @Test
     void markOfAHaltedMarketMovesOnlyWhenItReopens() {
         createTrader(A, 1000);
@@ -264,6 +311,16 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         second.indexTimeoutMs = 5000;
         driver.administerExchange(second.encodeCommand());
         reportPrice(2, 100);
+    }
+
+    /** Leaves A with an equity of 11,000, a stale position of 10,000 in market 2, and a live one of 100,000. */
+    private void openLiveAndStalePositions() {
+        listSecondMarket();
+        createTrader(A, 11_000);
+        createAmpleTraders(B);
+        executeTrade(2, A, B, 100, 100);
+        executeTrade(A, B, 1000, 100);
+        driver.advanceTimeWithoutOutage(5001);
     }
 
     /** Returns the lots that A sells into a new bid of B. */

@@ -81,6 +81,18 @@ final class Liquidation {
                         multiply(Math.abs(equity), market.computeMargin(position.computeNotional()) / 2),
                         Math.max(1, account.computeMaintenanceMargin()))
                 .longValueExact();
+        if (state.hasRules(RulesVersion.V4)) {
+            long nonLiveNotional = account.getNonzeroPositions().stream()
+                    .filter(other -> !other.market.isLive(state.steadyMs))
+                    .mapToLong(Position::computeNotional)
+                    .sum();
+            long allowance = Math.min(share, Math.max(0, equity - nonLiveNotional));
+            return new Prices(
+                    market.offsetPrice(
+                            market.markTicks, multiply(-sign, Math.floorDiv(equity < 0 ? -share : share, tickValue))),
+                    market.offsetPrice(market.markTicks, multiply(-sign, allowance / tickValue)),
+                    market.markTicks);
+        }
         if (equity >= 0) {
             long bankruptcyTicks = market.offsetPrice(market.markTicks, multiply(-sign, share / tickValue));
             return new Prices(bankruptcyTicks, bankruptcyTicks, market.markTicks);

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
+import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -218,17 +219,20 @@ final class Matching {
             return Step.createRemoval(OrderReason.REDUCE_ONLY);
         }
         boolean isLiquidation = taker.account.isLiquidating;
-        if (!isFillAllowed(makerAccount, maker, maker.priceTicks, lots, computeMakerFee(maker, lots, isLiquidation))) {
+        if (!isFillAllowed(
+                makerAccount, maker, maker.priceTicks, lots, computeMakerFee(maker, lots, isLiquidation), 0)) {
             return Step.createRemoval(OrderReason.MARGIN);
         }
+        long rebate = Math.max(0, -computeMakerFee(maker, lots, false));
         if (!isLiquidation
-                && !isFillAllowed(takerAccount, taker, maker.priceTicks, lots, computeTakerFee(maker, lots))) {
+                && !isFillAllowed(takerAccount, taker, maker.priceTicks, lots, computeTakerFee(maker, lots), rebate)) {
             return new Step(null, OrderReason.MARGIN, 0);
         }
         return new Step(null, null, lots);
     }
 
-    private boolean isFillAllowed(Account account, Order order, long priceTicks, long lots, long fee) {
+    private boolean isFillAllowed(
+            Account account, Order order, long priceTicks, long lots, long fee, long otherPartyRebate) {
         Market market = order.market;
         Account filled = account.simulateFill(market, order.side, priceTicks, lots, fee);
         long equity = filled.computeEquity();
@@ -239,6 +243,13 @@ final class Matching {
             boolean keepsMarginRatio = multiply(equity, previousMargin)
                             .compareTo(multiply(Math.min(account.computeEquity(), previousMargin), maintenanceMargin))
                     >= 0;
+            long priceLoss =
+                    market.computeNotional(priceTicks - market.markTicks, Arithmetic.getSign(order.side) * lots);
+            if (state.hasRules(RulesVersion.V4)
+                    && priceLoss + otherPartyRebate > 0
+                    && !keepsOtherCollateral(account, filled, market)) {
+                return false;
+            }
             return equity >= 0
                     && (hasCollateral || account.computeEquity() - equity <= previousMargin - maintenanceMargin)
                     && (keepsMarginRatio || !state.hasRules(RulesVersion.V3))
@@ -248,6 +259,19 @@ final class Matching {
         return hasCollateral
                 && Arithmetic.isInRange(equity, 2 * maintenanceMargin, ExchangeState.BALANCE_LIMIT)
                 && Math.abs(filled.getPosition(market).lots) <= market.parameters.maxPositionLots;
+    }
+
+    private boolean keepsOtherCollateral(Account account, Account filled, Market market) {
+        Account closed = account.simulateFill(market, Side.BUY, market.markTicks, 0, 0);
+        closed.positions.remove(market.id);
+        long otherCollateral = closed.computeCollateral(state.steadyMs);
+        long margin = account.computeMaintenanceMargin() - closed.computeMaintenanceMargin();
+        long filledMargin = filled.computeMaintenanceMargin() - closed.computeMaintenanceMargin();
+        long freeEquity = account.computeEquity() - otherCollateral;
+        long filledFreeEquity = filled.computeEquity() - otherCollateral;
+        return filledFreeEquity >= 0
+                && multiply(filledFreeEquity, margin).compareTo(multiply(Math.min(freeEquity, margin), filledMargin))
+                        >= 0;
     }
 
     void executeTrade(Order maker, EventWriter.Fill takerFill) {

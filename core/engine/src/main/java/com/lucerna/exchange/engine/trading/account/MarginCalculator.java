@@ -198,6 +198,14 @@ public final class MarginCalculator {
                                 + computeCollateral(market, newLots)) {
             return false;
         }
+        if (isReducing && state.hasRules(RulesVersion.V4) && isGainForOtherParty(trade, side)) {
+            // The collateral of the other positions is not this fill's to lose.
+            long otherCollateral = computeCollateral(account) - computeCollateral(market, storedLots);
+            if (newEquity - otherCollateral
+                    < computeRequiredEquity(oldEquity - otherCollateral, oldMargin - otherMargin, newPositionMargin)) {
+                return false;
+            }
+        }
         if (isReducing) {
             return newEquity >= 0 && newEquity >= computeRequiredEquity(oldEquity, oldMargin, newMargin);
         }
@@ -212,6 +220,26 @@ public final class MarginCalculator {
         }
         long freeEquity = Math.max(0, equity - retained) - hold.computeHeldAmount(account);
         return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
+    }
+
+    /** Returns whether the price, with a maker's rebate, raises the equity of the party that is not on {@code side}. */
+    private static boolean isGainForOtherParty(Trade trade, int side) {
+        long rebate = side == trade.takerSide ? Math.max(0, -trade.computeMakerFee()) : 0;
+        return trade.computeEquityChange(side) < rebate;
+    }
+
+    /** Returns the notional of the account's positions in markets that are not live. */
+    public long computeNonLiveNotional(long account) {
+        long notional = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            Market market = markets.getMarket(marketId);
+            if (!market.isLive(state.getSteadyMs())) {
+                long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
+                notional += computeCollateral(market, PositionRecord.LOTS.get(position));
+            }
+        }
+        return notional;
     }
 
     /** Returns the least equity after a reducing fill: an account under its margin must keep its ratio to it. */

@@ -97,10 +97,7 @@ public final class Liquidator {
         return stepCount;
     }
 
-    /**
-     * Limits the slippage to the position's share of the equity, so that a liquidation never creates a deficit. If a price
-     * move has created one, the fund pays at most as much again for slippage.
-     */
+    /** Limits the slippage to the position's share of the equity, so that a liquidation never creates a deficit. */
     private int tradeWithinShare(Market market) {
         int sign = Sides.getSign(positionSide);
         int markTicks = market.getMarkTicks();
@@ -111,9 +108,20 @@ public final class Liquidator {
                         Math.abs(equity),
                         market.computeMaintenanceMargin(getPositionLots(), markTicks),
                         maintenanceMargin);
-        long allowance = equity >= 0 ? share : Math.clamp(ledger.getInsuranceCash() + equity, 0, share);
+        long allowance = computeAllowance(share);
         bankruptcyPriceTicks = market.clampPrice(markTicks - sign * Math.floorDiv(Long.signum(equity) * share, size));
         return tradeWithinLimit(market, market.clampPrice(markTicks - sign * (allowance / size)), markTicks);
+    }
+
+    /**
+     * Returns the most that the order may lose to slippage. The account's owner can place the opposite order, so it gets
+     * neither the fund's cash nor the collateral of positions that cannot be liquidated.
+     */
+    private long computeAllowance(long share) {
+        if (state.hasRules(RulesVersion.V4)) {
+            return Math.clamp(equity - margin.computeNonLiveNotional(account), 0, share);
+        }
+        return equity >= 0 ? share : Math.clamp(ledger.getInsuranceCash() + equity, 0, share);
     }
 
     /** The prices of rules version 2, under which slippage can use up the fund and deleveraging passes on a deficit. */

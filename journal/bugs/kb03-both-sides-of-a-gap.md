@@ -1,0 +1,36 @@
+# kb03: One owner of a long and a short gains the insurance fund in a price gap
+
+State: open.
+
+A review of [solvency](../solvency.md) found it, and an independent model tester showed it on real processes: deposits of 22 became an equity
+of 36. The long loses only its deposit, the short keeps its whole gain, and the fund pays the difference. Beyond the fund, all winners pay.
+
+## What is fixed
+
+The fund also paid for a bankrupt account's slippage, up to the deficit again. The owner could place that bid, and so collect twice the
+deficit. The allowance ignored other accounts' deficits, so honest winners could pay for it too. Under rules version 4 a bankrupt account trades
+in the book only at the mark or better, and is deleveraged at the mark otherwise. The owner's profit is at most the deficit that the gap created.
+
+The cost is more deleveraging: in a gap, most bankrupt positions now close against the ranked winners at the mark, not in the book.
+
+## Why the rest has no fix
+
+Let A be long and B short with notional N, let A have the equity E, and let the index gap by g with gN > E. A can lose only E, so the pair
+gains unless B is paid at most E of its gN.
+
+The engine does not know owners. A and B can open against third parties at different times, and B can have the same balance, size and history as
+any honest short. So a rule that limits B to E must limit every short of the gap to the fraction E / gN of its gain. The owner chooses A's leverage,
+and can split both sides over any number of accounts, so the limit must follow the most leveraged bankrupt account. Then one bankrupt lot
+takes the gap's gains from all honest winners, which harms more accounts by more money than the bug. If the limit follows the total deficit instead,
+honest winners pay their share of A's deficit, and the pair keeps that share.
+
+The only other way is that gN > E never happens. That needs full collateral for a long, and no amount suffices for a short. Or it needs a mark that
+follows the index no faster than liquidations, and then anyone can trade against a mark whose next move is known.
+
+A daily limit on the fund was built in 6874b351 and removed in 08858a1, because it only moved the loss to honest winners. Margin tiers, position
+limits and the open-interest cap bound the amount.
+
+## Tests
+
+`SolvencyScenarioTest.fundPaysForTheDeficitOfAPriceGapButNotForSlippage` failed before the change.
+`oneOwnerOfBothSidesGainsNothingFromAPriceGap` shows the rest, as an expected failure.
