@@ -60,7 +60,9 @@ public final class JsonHttpClient implements AutoCloseable {
     private HttpResponse<byte[]> connectAndSend(HttpRequest request) throws IOException, InterruptedException {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
-                return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+                return client.send(
+                        request,
+                        TimedBodySubscriber.createHandler(request.timeout().orElseThrow()));
             } catch (HttpConnectTimeoutException e) {
                 if (attemptCount == MAX_CONNECT_ATTEMPT_COUNT) {
                     throw e;

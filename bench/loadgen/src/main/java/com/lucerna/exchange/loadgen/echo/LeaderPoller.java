@@ -1,11 +1,11 @@
 package com.lucerna.exchange.loadgen.echo;
 
+import com.lucerna.exchange.settlement.TimedBodySubscriber;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -45,8 +45,8 @@ public final class LeaderPoller implements AutoCloseable {
                 .timeout(POLL_INTERVAL)
                 .build();
         try {
-            String status =
-                    client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+            byte[] status = client.send(request, TimedBodySubscriber.createHandler(POLL_INTERVAL))
+                    .body();
             if (JsonMapper.shared().readTree(status).path("role").asString("").equals("LEADER")) {
                 leaderIndex = index;
             }
