@@ -28,10 +28,11 @@ public final class HttpRegistry implements Registry, AutoCloseable {
                 RegistryTls.createClientContext(deployment, nodeName, RegistryTls.REGISTRY_SUBJECT));
     }
 
+    /** Creates an anonymous client. Like the other, it requires the key that {@code deployment} pins for the registry. */
     public static HttpRegistry createClient(Deployment deployment) {
         return new HttpRegistry(
                 deployment.exchange().registry().createUri("https"),
-                RegistryTls.createClientContext(deployment.getAuthorityCertificateFile()));
+                RegistryTls.createClientContext(deployment, RegistryTls.REGISTRY_SUBJECT));
     }
 
     @Override

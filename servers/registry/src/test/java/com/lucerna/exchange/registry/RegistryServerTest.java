@@ -13,6 +13,9 @@ import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.checkpoint.WithdrawalTree;
 import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -164,6 +167,30 @@ class RegistryServerTest {
         assertThatThrownBy(createClient(startServer(Role.REGISTRY, "127.0.0.2"), context)::getStatus)
                 .isInstanceOf(RegistryUnavailableException.class)
                 .hasStackTraceContaining("No subject alternative names matching");
+    }
+
+    @Test
+    void anonymousClientOfADeploymentRequiresThePinnedKey() throws IOException {
+        int port = startServer(Role.REGISTRY, "127.0.0.1").getAddress().getPort();
+        var deployment = new Deployment(
+                directory,
+                new ExchangeConfig(
+                        1,
+                        "test",
+                        "ab".repeat(32),
+                        600_000,
+                        new ExchangeConfig.RegistryConfig("127.0.0.1", port, 1, true),
+                        List.of(new ExchangeConfig.GatewayConfig("127.0.0.1", 2, 3, 4, 1))));
+        try (HttpRegistry client = HttpRegistry.createClient(deployment)) {
+            assertThat(client.getStatus().lastDepositNumber()).isZero();
+        }
+
+        Path pinDirectory =
+                Files.createDirectory(PinnedKeys.fromDeployment(deployment).directory());
+        Files.writeString(pinDirectory.resolve("registry-0-0"), "another key");
+        try (HttpRegistry client = HttpRegistry.createClient(deployment)) {
+            assertThatThrownBy(client::getStatus).hasStackTraceContaining("the key of subject=CN=registry-0-0 differs");
+        }
     }
 
     @Test
