@@ -162,6 +162,22 @@ class CertificationTest {
         assertThat(cluster.getRegisteredEpochs()).containsExactly(1L, 2L, 3L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void repostsAnAbortThatTheRegistryHasLost(int announcementDelayMs) {
+        cluster.announceHandoff(5, 1);
+        nodes.forEach(member -> member.agent.certifyAbort(5));
+        cluster.completeEpoch(1);
+        assertThat(cluster.getRegisteredEpochs()).containsExactly(1L);
+
+        cluster.rollBackRegistry();
+        cluster.runFor(announcementDelayMs);
+        cluster.announceHandoff(5, 1);
+        cluster.completeEpoch(2);
+        cluster.runFor(3000);
+        assertThat(cluster.getRegisteredEpochs()).contains(2L);
+    }
+
     @Test
     void prunesOnlyBehindASnapshotThatAMajorityHolds() {
         node.agent.setSignablePosition(0);

@@ -48,8 +48,7 @@ final class SnapshotCluster implements AutoCloseable {
     private static final SigningKey ADMINISTRATOR_KEY = createKey(0, 0);
     private static final SnapshotSettings SETTINGS = new SnapshotSettings(10, 10, 10, 8);
 
-    final SqliteRegistry registry = SqliteRegistry.createInMemory(new RegistryGenesis(
-            EXCHANGE_ID, ADMINISTRATOR_KEY.getVerifyingKey(), describeCluster(1), Digest.ZERO, true));
+    SqliteRegistry registry = createRegistry();
     final List<Node> nodes = new ArrayList<>();
     boolean isRegistryUp = true;
     boolean isLogSpaceLow = true;
@@ -116,9 +115,21 @@ final class SnapshotCluster implements AutoCloseable {
     }
 
     SnapshotCluster() {
-        registry.fundAccounts(FundingRequest.createFaucetRequest(
-                1, List.of(new Grant(SyntheticState.ACCOUNT_ID, 0, SyntheticState.DEPOSITED_TOTAL))));
         startGeneration(1);
+    }
+
+    /** Replaces the registry by one that has only the first deposit, as an old backup does. */
+    void rollBackRegistry() {
+        registry.close();
+        registry = createRegistry();
+    }
+
+    private static SqliteRegistry createRegistry() {
+        SqliteRegistry created = SqliteRegistry.createInMemory(new RegistryGenesis(
+                EXCHANGE_ID, ADMINISTRATOR_KEY.getVerifyingKey(), describeCluster(1), Digest.ZERO, true));
+        created.fundAccounts(FundingRequest.createFaucetRequest(
+                1, List.of(new Grant(SyntheticState.ACCOUNT_ID, 0, SyntheticState.DEPOSITED_TOTAL))));
+        return created;
     }
 
     List<Node> startGeneration(int generation) {

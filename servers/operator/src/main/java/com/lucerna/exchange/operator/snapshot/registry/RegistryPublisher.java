@@ -26,6 +26,9 @@ public final class RegistryPublisher {
     /** Longer, because each repost uploads the leaves again. */
     private static final long REFUSAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A registry that returns to a backup has forgotten the aborts since, and refuses checkpoints until it has them again. */
+    private static final long ABORT_REPOST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final RegistryAccess access;
     private final NanoClock clock;
     private final SnapshotStore store;
@@ -40,6 +43,7 @@ public final class RegistryPublisher {
     private List<AbortCertificate> aborts = List.of();
     private long attemptedEpoch;
     private long nextRoundNs;
+    private long nextAbortRepostNs;
     private String lastProblem = "";
 
     public RegistryPublisher(
@@ -55,6 +59,7 @@ public final class RegistryPublisher {
         this.auditor = auditor;
         roundFiles = store.openFiles();
         nextRoundNs = clock.nanoTime();
+        nextAbortRepostNs = nextRoundNs;
     }
 
     public long getRegisteredEpoch() {
@@ -67,6 +72,10 @@ public final class RegistryPublisher {
 
     /** Brings the next round forward if there is a certificate that no round has tried. */
     public void updateQueue() {
+        if (clock.nanoTime() >= nextAbortRepostNs) {
+            postedAbortIds.clear();
+            nextAbortRepostNs = clock.nanoTime() + ABORT_REPOST_INTERVAL_NS;
+        }
         List<AbortCertificate> currentAborts = certifier.collectAbortCertificates(postedAbortIds);
         List<CheckpointCertificate> queue = store.getQueuedCertificates();
         if (currentAborts.size() > aborts.size()

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.util.ArrayList;
@@ -92,7 +93,12 @@ final class RegistryRound implements Runnable {
             registry.postAbort(certificate);
             postedAbortIds.add(certificate.abort().announcementId());
         } catch (RegistryRefusalException e) {
-            refusals.add("announcementId=" + certificate.abort().announcementId() + ": " + e.getMessage());
+            if (e.getCode() == RefusalCode.UNKNOWN_ANNOUNCEMENT) {
+                // The registry has lost the announcement too. A later repost voids one that reuses its id.
+                postedAbortIds.add(certificate.abort().announcementId());
+            } else {
+                refusals.add("announcementId=" + certificate.abort().announcementId() + ": " + e.getMessage());
+            }
         }
     }
 
