@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry.journal;
 
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,15 +22,57 @@ public final class DatabaseFiles {
     private static final Set<SQLiteErrorCode> DAMAGE_CODES =
             EnumSet.of(SQLiteErrorCode.SQLITE_CORRUPT, SQLiteErrorCode.SQLITE_NOTADB, SQLiteErrorCode.SQLITE_ERROR);
 
+    private static final List<String> FILE_SUFFIXES = List.of("", "-journal", "-wal", "-shm");
+
     private DatabaseFiles() {}
 
-    /** Writes a consistent copy of {@code file}, which may be in use, to the new file {@code targetFile}. */
+    /** Writes a consistent copy of {@code file}, which may be in use. {@code targetFile} appears only once it is verified. */
     public static void copyDatabase(Path file, Path targetFile) {
-        try (Database source = openInStoredMode(file)) {
-            source.executeUpdate("VACUUM INTO ?", targetFile.toAbsolutePath().toString());
+        Path partialFile = addSuffix(targetFile.toAbsolutePath(), ".partial");
+        deleteDatabase(partialFile);
+        try {
+            try (Database source = openInStoredMode(file)) {
+                source.executeUpdate("VACUUM INTO ?", partialFile.toString());
+            }
+            verifyCopy(partialFile);
+            syncPath(partialFile);
+            renameDatabase(partialFile, targetFile);
+        } catch (RuntimeException e) {
+            deleteDatabase(partialFile);
+            throw new UserInputException(
+                    "no backup was written of file=" + file + ": " + e.getMessage()
+                            + (isDamage(e)
+                                    ? "; restart the registry, which repairs the file from its mirror, and repeat the backup"
+                                    : ""),
+                    e);
         }
-        syncPath(targetFile);
-        syncPath(targetFile.toAbsolutePath().resolveSibling("."));
+    }
+
+    private static void verifyCopy(Path file) {
+        try (Database copy = openInStoredMode(file)) {
+            checkIntegrity(copy);
+            long version = copy.queryLong("PRAGMA user_version");
+            if (version == 1) {
+                VersionOneDatabase.checkTotals(copy);
+                return;
+            }
+            var journal = new SqliteJournal(copy);
+            journal.verifyEntries();
+            if (version != SqliteJournal.SCHEMA_VERSION || journal.getHead().entryCount() == 0) {
+                throw new DamagedJournalException("it has schemaVersion=" + version + " entryCount="
+                        + journal.getHead().entryCount());
+            }
+        }
+    }
+
+    private static void deleteDatabase(Path file) {
+        try {
+            for (String suffix : FILE_SUFFIXES) {
+                Files.deleteIfExists(addSuffix(file, suffix));
+            }
+        } catch (IOException e) {
+            throw new RegistryUnavailableException("cannot delete " + file, e);
+        }
     }
 
     /** Opens {@code file} without changing its journal mode. */
@@ -69,7 +112,7 @@ public final class DatabaseFiles {
 
     /** Renames {@code file} within its directory, and then its logs, which SQLite discards beside an empty database. */
     static void renameDatabase(Path file, Path targetFile) {
-        for (String suffix : List.of("", "-journal", "-wal", "-shm")) {
+        for (String suffix : FILE_SUFFIXES) {
             try {
                 Files.move(addSuffix(file, suffix), addSuffix(targetFile, suffix), StandardCopyOption.ATOMIC_MOVE);
             } catch (NoSuchFileException _) {

@@ -101,7 +101,7 @@ public final class VersionOneDatabase {
         }
     }
 
-    private static void checkTotals(Database database) {
+    static void checkTotals(Database database) {
         long consistentRowCount = database.queryLong("""
                 SELECT count(*) FROM totals
                 WHERE paid_total = (SELECT coalesce(sum(paid_total), 0) FROM wallets)
