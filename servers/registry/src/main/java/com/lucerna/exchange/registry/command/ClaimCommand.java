@@ -13,7 +13,8 @@ public final class ClaimCommand extends AccountCommand {
     @Override
     void callRegistry(Registry registry) {
         WithdrawalProof proof = fetchProof(registry, getAccountId());
-        ClaimReceipt receipt = registry.claimWithdrawal(proof);
+        ClaimReceipt receipt =
+                TransferFailure.sendTransfer(() -> registry.claimWithdrawal(proof), "repeat the command");
         printLine("epoch=" + proof.epoch() + " paid=" + formatAmount(receipt.paidAmount()) + " "
                 + formatWallet(receipt.wallet()));
     }

@@ -34,10 +34,9 @@ public final class DepositCommand extends AccountCommand {
         WalletKey key = keyFile == null
                 ? DeploymentIdentities.loadWalletKey(loadDeployment(), getAccountId())
                 : new WalletKey(getAccountId(), new Digest(SecretFiles.readSecret(keyFile)));
-        requestIdOption.sendRequest(id -> {
-            Deposit deposit = registry.depositFunds(key.createDepositRequest(id, Decimals.toCashUnits(amount)));
-            printLine("deposit_number=" + deposit.number() + " account=" + deposit.accountId() + " amount="
-                    + formatAmount(deposit.amount()));
-        });
+        Deposit deposit = requestIdOption.sendRequest(
+                id -> registry.depositFunds(key.createDepositRequest(id, Decimals.toCashUnits(amount))));
+        printLine("deposit_number=" + deposit.number() + " account=" + deposit.accountId() + " amount="
+                + formatAmount(deposit.amount()));
     }
 }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.settlement.Wallet;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The options and error handling of the commands that call the registry. */
-abstract class RegistryClientCommand implements Subcommand, Runnable {
+abstract class RegistryClientCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
@@ -44,10 +45,23 @@ abstract class RegistryClientCommand implements Subcommand, Runnable {
     abstract void callRegistry(Registry registry);
 
     @Override
-    public final void run() {
+    public final Integer call() {
         try (HttpRegistry registry = createClient()) {
+            return executeCommand(registry);
+        } catch (IllegalArgumentException e) {
+            throw new UserInputException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** Returns the exit code, or throws {@link UserInputException} if no transfer was sent. */
+    final int executeCommand(Registry registry) {
+        try {
             callRegistry(registry);
-        } catch (RegistryException | IllegalArgumentException e) {
+            return 0;
+        } catch (TransferFailure e) {
+            printError("error: " + e.getMessage());
+            return e.getExitCode();
+        } catch (RegistryException e) {
             throw new UserInputException(String.valueOf(e.getMessage()), e);
         }
     }
@@ -58,6 +72,10 @@ abstract class RegistryClientCommand implements Subcommand, Runnable {
 
     final void printLine(String line) {
         Objects.requireNonNull(spec).commandLine().getOut().println(line);
+    }
+
+    final void printError(String line) {
+        Objects.requireNonNull(spec).commandLine().getErr().println(line);
     }
 
     static String formatAmount(long cashUnits) {

@@ -1,9 +1,7 @@
 package com.lucerna.exchange.registry.command;
 
-import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.security.SecureRandom;
-import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,13 +14,8 @@ final class RequestIdOption {
     private @Nullable Long requestId;
 
     /** Runs {@code request} with the id, and names the id if the outcome is unknown. */
-    void sendRequest(LongConsumer request) {
+    <T> T sendRequest(LongFunction<T> request) {
         long id = requestId == null ? new SecureRandom().nextLong(Long.MAX_VALUE) : requestId;
-        try {
-            request.accept(id);
-        } catch (RegistryUnavailableException e) {
-            throw new UserInputException(
-                    e.getMessage() + "; the outcome is unknown, so repeat the command with --request-id " + id, e);
-        }
+        return TransferFailure.sendTransfer(() -> request.apply(id), "repeat the command with --request-id " + id);
     }
 }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,21 +51,27 @@ public final class WalletCommand extends AccountCommand {
                             .toBytes());
         }
         if (fundingAmount != null) {
-            List<Grant> grants = List.of(new Grant(getAccountId(), Decimals.toCashUnits(fundingAmount), 0));
-            requestIdOption.sendRequest(requestId -> fundWallet(registry, requestId, grants));
+            fundWallet(registry, List.of(new Grant(getAccountId(), Decimals.toCashUnits(fundingAmount), 0)));
         }
-        printLine(formatWallet(registry.getWallet(getAccountId())));
+        try {
+            printLine(formatWallet(registry.getWallet(getAccountId())));
+        } catch (RegistryUnavailableException e) {
+            if (fundingAmount == null) {
+                throw e;
+            }
+            printError("warning: the wallet was funded, but its balance is unknown: " + e.getMessage());
+        }
     }
 
-    private void fundWallet(Registry registry, long requestId, List<Grant> grants) {
+    private void fundWallet(Registry registry, List<Grant> grants) {
         RegistryStatus status = registry.getStatus();
-        registry.fundAccounts(
+        requestIdOption.sendRequest(requestId -> registry.fundAccounts(
                 status.isFaucetEnabled()
                         ? FundingRequest.createFaucetRequest(requestId, grants)
                         : FundingRequest.createSignedRequest(
                                 status.exchangeId(),
                                 requestId,
                                 grants,
-                                DeploymentIdentities.loadSigningKey(loadDeployment(), Deployment.ADMINISTRATOR_NAME)));
+                                DeploymentIdentities.loadSigningKey(loadDeployment(), Deployment.ADMINISTRATOR_NAME))));
     }
 }

@@ -27,7 +27,11 @@ public record CommandRun(int exitCode, String output) {
     }
 
     public String expectFailure() {
-        assertThat(exitCode).as(output).isEqualTo(1);
+        return expectExitCode(1);
+    }
+
+    public String expectExitCode(int expectedCode) {
+        assertThat(exitCode).as(output).isEqualTo(expectedCode);
         return output;
     }
 }

@@ -76,7 +76,7 @@ class WithdrawalTest {
         trading.runCommand("wallet", "--account", accountId, "--fund", "100", "--export-key", keyFile)
                 .expectSuccess();
         assertThat(trading.runCommand("deposit", "--account", accountId + 1, "--amount", "1", "--wallet-key", keyFile)
-                        .expectFailure())
+                        .expectExitCode(4))
                 .contains("UNAUTHORIZED");
         Deployment deployment = trading.exchange.getDeployment();
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -156,7 +156,7 @@ class WithdrawalTest {
                         .readStatus(Node.REGISTRY)
                         .filter(status -> !status.path("alarms").isEmpty())
                         .isPresent());
-        trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectFailure();
+        trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectExitCode(5);
 
         trading.cluster.waitUntilReady(trading.cluster.listOperators());
         trading.runCommand("registry", "--accept-loss").expectSuccess();

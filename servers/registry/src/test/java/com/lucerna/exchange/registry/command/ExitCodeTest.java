@@ -1,0 +1,69 @@
+package com.lucerna.exchange.registry.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.config.SecretFiles;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.settlement.FundingReceipt;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryStatus;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Exit code 1 means that nothing was sent, so a script may repeat the command after it. */
+class ExitCodeTest {
+    private static final RuntimeException NO_REPLY = new RegistryUnavailableException("no reply");
+
+    private final StringWriter output = new StringWriter();
+
+    @Test
+    void depositDistinguishesAnUnknownOutcomeFromARefusal(@TempDir Path directory) {
+        Path keyFile = directory.resolve("wallet.key");
+        SecretFiles.writeSecret(keyFile, Digest.ZERO.toBytes());
+        String[] arguments = {"--account=7", "--amount=1", "--request-id=42", "--wallet-key=" + keyFile};
+        var refusal = new RegistryRefusalException(RefusalCode.INSUFFICIENT_FUNDS, "the wallet is empty");
+
+        assertThat(runCommand(new DepositCommand(), "depositFunds", NO_REPLY, arguments))
+                .isEqualTo(5);
+        assertThat(output.toString()).contains("--request-id 42");
+        assertThat(runCommand(new DepositCommand(), "depositFunds", refusal, arguments))
+                .isEqualTo(4);
+    }
+
+    @Test
+    void fundingFailsWithAnErrorOnlyBeforeItIsSent() {
+        String[] arguments = {"--account=7", "--fund=1"};
+
+        assertThatThrownBy(() -> runCommand(new WalletCommand(), "getStatus", NO_REPLY, arguments))
+                .isInstanceOf(UserInputException.class);
+        assertThat(runCommand(new WalletCommand(), "fundAccounts", NO_REPLY, arguments))
+                .isEqualTo(5);
+        assertThat(runCommand(new WalletCommand(), "getWallet", NO_REPLY, arguments))
+                .isZero();
+    }
+
+    private int runCommand(
+            RegistryClientCommand command, String failingMethodName, RuntimeException failure, String... arguments) {
+        var writer = new PrintWriter(output);
+        new CommandLine(command).setOut(writer).setErr(writer).parseArgs(arguments);
+        return command.executeCommand((Registry) Proxy.newProxyInstance(
+                Registry.class.getClassLoader(), new Class<?>[] {Registry.class}, (_, method, _) -> {
+                    if (method.getName().equals(failingMethodName)) {
+                        throw failure;
+                    }
+                    return method.getName().equals("getStatus")
+                            ? new RegistryStatus("test", true, 0, 0, 0, 0, -1)
+                            : new FundingReceipt(0);
+                }));
+    }
+}
