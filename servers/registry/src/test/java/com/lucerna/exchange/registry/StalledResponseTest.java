@@ -21,9 +21,17 @@ class StalledResponseTest {
     @Test
     @Timeout(60)
     void callFailsAndClosesItsConnectionIfTheBodyStops() throws Exception {
-        try (var server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var client = new HttpRegistry(
-                        URI.create("http://127.0.0.1:" + server.getLocalPort()), SSLContext.getDefault())) {
+                        new URI(
+                                "http",
+                                null,
+                                server.getInetAddress().getHostAddress(),
+                                server.getLocalPort(),
+                                null,
+                                null,
+                                null),
+                        SSLContext.getDefault())) {
             var call = CompletableFuture.supplyAsync(() -> client.getDeposits(0, 1000), Thread::startVirtualThread);
             try (Socket connection = server.accept()) {
                 connection.setSoTimeout(30_000);

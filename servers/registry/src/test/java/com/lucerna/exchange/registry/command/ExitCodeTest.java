@@ -22,7 +22,7 @@ import picocli.CommandLine;
 
 /** Exit code 1 means that nothing was sent, so a script may repeat the command after it. */
 class ExitCodeTest {
-    private static final RuntimeException NO_REPLY = new RegistryUnavailableException("no reply");
+    private final RuntimeException noReply = new RegistryUnavailableException("no reply");
 
     private final StringWriter output = new StringWriter();
 
@@ -33,7 +33,7 @@ class ExitCodeTest {
         String[] arguments = {"--account=7", "--amount=1", "--request-id=42", "--wallet-key=" + keyFile};
         var refusal = new RegistryRefusalException(RefusalCode.INSUFFICIENT_FUNDS, "the wallet is empty");
 
-        assertThat(runCommand(new DepositCommand(), "depositFunds", NO_REPLY, arguments))
+        assertThat(runCommand(new DepositCommand(), "depositFunds", noReply, arguments))
                 .isEqualTo(5);
         assertThat(output.toString()).contains("--request-id 42");
         assertThat(runCommand(new DepositCommand(), "depositFunds", refusal, arguments))
@@ -44,11 +44,11 @@ class ExitCodeTest {
     void fundingFailsWithAnErrorOnlyBeforeItIsSent() {
         String[] arguments = {"--account=7", "--fund=1"};
 
-        assertThatThrownBy(() -> runCommand(new WalletCommand(), "getStatus", NO_REPLY, arguments))
+        assertThatThrownBy(() -> runCommand(new WalletCommand(), "getStatus", noReply, arguments))
                 .isInstanceOf(UserInputException.class);
-        assertThat(runCommand(new WalletCommand(), "fundAccounts", NO_REPLY, arguments))
+        assertThat(runCommand(new WalletCommand(), "fundAccounts", noReply, arguments))
                 .isEqualTo(5);
-        assertThat(runCommand(new WalletCommand(), "getWallet", NO_REPLY, arguments))
+        assertThat(runCommand(new WalletCommand(), "getWallet", noReply, arguments))
                 .isZero();
     }
 
