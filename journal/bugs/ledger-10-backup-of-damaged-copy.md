@@ -10,7 +10,9 @@ the file.
 **Cause.** `VACUUM INTO` copies values without checking them, and the running registry compares only the last hash.
 
 **Fix.** The command writes `FILE.partial`, verifies its structure, hash chain and attachment, and then renames it. So an interrupted
-or failed backup leaves no `FILE`. The error says that a restart repairs the copy from the mirror.
+or failed backup leaves no `FILE`. If the local copy is damaged, the command warns and copies the mirror.
+
+The first version only failed, which left the administrator without a backup until the next restart.
 
 **Cost.** A backup reads its result once more.
 

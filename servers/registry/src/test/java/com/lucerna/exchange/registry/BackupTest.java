@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.registry.journal.DatabaseFiles;
+import com.lucerna.exchange.registry.journal.FileJournal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +42,17 @@ class BackupTest {
     void replacesThePartialFileOfAnInterruptedBackup() throws IOException {
         Files.writeString(backupFile.resolveSibling("registry.db.partial"), "interrupted");
         DatabaseFiles.copyDatabase(databaseFile, backupFile);
+        checkRegistryStartsFromBackup();
+    }
 
+    @Test
+    void copiesAJournalEntryByEntry() {
+        DatabaseFiles.copyJournal(
+                new FileJournal(databaseFile, GENESIS.exchangeId()), GENESIS.exchangeId(), backupFile);
+        checkRegistryStartsFromBackup();
+    }
+
+    private void checkRegistryStartsFromBackup() {
         try (var stored = openRegistry(directory.resolve("backup"), GENESIS)) {
             assertThat(stored.getRegistry().getStatus().depositedTotal()).isEqualTo(DEPOSITED_TOTAL);
         }

@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.registry.HttpJournal;
 import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.registry.journal.DatabaseFiles;
 import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.settlement.RegistryTls;
@@ -44,9 +45,21 @@ final class MirrorLocation {
     }
 
     static Journal openMirrorFile(Deployment deployment) {
-        return new FileJournal(
-                deployment.getDataDirectory(MirrorConfig.NODE_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME),
-                deployment.exchange().exchangeId());
+        return new FileJournal(getMirrorFile(deployment), deployment.exchange().exchangeId());
+    }
+
+    /** Writes a backup of the mirror's copy to the new file {@code backupFile}. */
+    static void copyMirror(Deployment deployment, Path backupFile) {
+        if (MirrorConfig.findConfig(deployment).isPresent()) {
+            DatabaseFiles.copyJournal(
+                    openMirror(deployment), deployment.exchange().exchangeId(), backupFile);
+        } else {
+            DatabaseFiles.copyDatabase(getMirrorFile(deployment), backupFile);
+        }
+    }
+
+    private static Path getMirrorFile(Deployment deployment) {
+        return deployment.getDataDirectory(MirrorConfig.NODE_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME);
     }
 
     /** Returns the device that holds {@code path}, or would hold it once it is created. */
