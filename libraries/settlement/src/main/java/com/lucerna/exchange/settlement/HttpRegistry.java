@@ -112,6 +112,21 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
+    public DepositReceipt.Page getDepositReceipts(long afterNumber) {
+        return client.getResource("depositreceipts?after=" + afterNumber, DepositReceipt.Page.class);
+    }
+
+    @Override
+    public void postDepositReceipt(DepositReceipt receipt) {
+        client.postResource("depositreceipts", receipt, Map.class);
+    }
+
+    /** Declares that the running registry's journal is complete. The client needs the registry's own certificate. */
+    public void confirmJournal() {
+        client.postResource("confirmations", Map.of(), Map.class);
+    }
+
+    @Override
     public void close() {
         client.close();
     }

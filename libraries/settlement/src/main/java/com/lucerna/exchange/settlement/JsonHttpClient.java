@@ -71,6 +71,19 @@ public final class JsonHttpClient implements AutoCloseable {
         }
     }
 
+    private static String parseCause(byte[] body) {
+        try {
+            return RegistryJson.MAPPER
+                    .readTree(body)
+                    .path("cause")
+                    .asStringOpt()
+                    .map(cause -> ": " + cause)
+                    .orElse("");
+        } catch (JacksonException _) {
+            return "";
+        }
+    }
+
     private <T> T sendRequest(HttpRequest request, Class<T> responseType) {
         String failure = "the registry gave no valid answer for uri=" + request.uri();
         try {
@@ -82,7 +95,8 @@ public final class JsonHttpClient implements AutoCloseable {
                 Refusal refusal = RegistryJson.MAPPER.readValue(response.body(), Refusal.class);
                 throw new RegistryRefusalException(refusal.code(), refusal.message());
             }
-            throw new RegistryUnavailableException(failure + ": status=" + response.statusCode());
+            throw new RegistryUnavailableException(
+                    failure + ": status=" + response.statusCode() + parseCause(response.body()));
         } catch (IOException | JacksonException e) {
             throw new RegistryUnavailableException(failure, e);
         } catch (InterruptedException e) {

@@ -62,4 +62,10 @@ public interface Registry {
 
     /** Returns the present receipt. If {@code earlier} proves that entries are lost, the registry stops answering. */
     JournalReceipt renewReceipt(JournalReceipt earlier);
+
+    /** Returns receipts for a page of the deposits after {@code afterNumber} that no registered checkpoint covers. */
+    DepositReceipt.Page getDepositReceipts(long afterNumber);
+
+    /** Presents a receipt. If the registry lacks its deposits, it restores them when the administrator accepts the loss. */
+    void postDepositReceipt(DepositReceipt receipt);
 }

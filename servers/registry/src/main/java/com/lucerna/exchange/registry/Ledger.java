@@ -10,6 +10,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -70,6 +71,15 @@ final class Ledger {
         return tables.queryRows(
                 Ledger::mapDeposit,
                 "SELECT number, account_id, amount FROM deposits WHERE number > ? ORDER BY number LIMIT ?",
+                afterNumber,
+                limit);
+    }
+
+    List<DepositReceipt.Entry> getReceiptEntries(long afterNumber, int limit) {
+        return tables.queryRows(
+                row -> new DepositReceipt.Entry(
+                        row.getInt(1), row.getLong(2), row.getObject(3) != null, row.getLong(3)),
+                "SELECT account_id, amount, request_id FROM deposits WHERE number > ? ORDER BY number LIMIT ?",
                 afterNumber,
                 limit);
     }
@@ -136,6 +146,28 @@ final class Ledger {
         var deposit = new Deposit(lastNumber + 1, request.accountId(), request.amount());
         insertDeposit(deposit, getDepositedTotal(lastNumber), request.requestId());
         return deposit;
+    }
+
+    /**
+     * Appends a lost deposit, and returns the amount that its wallet paid. The remainder came from a lost funding or claim, and is
+     * minted.
+     */
+    long restoreDeposit(DepositReceipt.Entry entry) {
+        long debitedAmount = entry.isFromWallet()
+                ? Math.min(entry.amount(), getWallet(entry.accountId()).balance())
+                : 0;
+        if (debitedAmount > 0) {
+            adjustWallet(entry.accountId(), -debitedAmount, 0);
+        }
+        if (debitedAmount < entry.amount()) {
+            putTotals(addWithinLimit("mintedTotal", getMintedTotal(), entry.amount() - debitedAmount), getPaidTotal());
+        }
+        long lastNumber = getLastDepositNumber();
+        insertDeposit(
+                new Deposit(lastNumber + 1, entry.accountId(), entry.amount()),
+                getDepositedTotal(lastNumber),
+                entry.isFromWallet() ? entry.requestId() : null);
+        return debitedAmount;
     }
 
     /**

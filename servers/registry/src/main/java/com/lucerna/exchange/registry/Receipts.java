@@ -46,17 +46,19 @@ final class Receipts {
         return lostReceipt.entryCount() > 0;
     }
 
+    /** Voids {@code receipt} and all that were issued before it. */
     void acceptLoss(JournalReceipt receipt) {
-        ledger.replaceLostDeposits(receipt.lastDepositNumber(), receipt.depositedTotal());
-        tables.putRow("accepted_losses", receipt.lossCount() + 1);
+        tables.putRow("accepted_losses", Math.max(receipt.lossCount(), getLossCount()) + 1);
     }
 
+    /** A void receipt still protects its deposit numbers: its operator may have been down when the loss was accepted. */
     private boolean provesLoss(JournalReceipt receipt) {
         return receipt.entryCount() > 0
                 && (receipt.entryCount() > tables.getEntryCount()
                         || receipt.hashPrefix() != tables.getHashPrefix(receipt.entryCount()))
                 && receipt.verifyTag(secret)
-                && receipt.lossCount() >= getLossCount();
+                && (receipt.lossCount() >= getLossCount()
+                        || receipt.lastDepositNumber() > ledger.getLastDepositNumber());
     }
 
     private long getLossCount() {

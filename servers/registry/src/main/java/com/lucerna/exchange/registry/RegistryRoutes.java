@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.JournalReceipt;
@@ -16,7 +17,6 @@ import java.io.InputStream;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -27,31 +27,18 @@ final class RegistryRoutes implements Routes {
     private static final Pattern PATH = Pattern.compile("/v1/([a-z]+)(?:/([^/]+))?");
     private static final Pattern PAGE_PARAMETER = Pattern.compile("(after|limit)=(.*)");
 
-    private static final Set<String> TRANSFER_ROUTES = Set.of("POST deposits", "POST claims", "POST fundings");
-
     private final Registry registry;
-    private final Runnable beforeTransfer;
 
-    private record Page(long after, int limit) {}
+    record Page(long after, int limit) {}
 
     RegistryRoutes(Registry registry) {
-        this(registry, () -> {});
-    }
-
-    /** {@code beforeTransfer} runs before each request that moves money, and may block. */
-    RegistryRoutes(Registry registry, Runnable beforeTransfer) {
-        this.beforeTransfer = beforeTransfer;
         this.registry = registry;
     }
 
     @Override
     public Object handleRequest(String method, URI uri, InputStream body) {
         Matcher path = matchPath(uri);
-        String route = formatRoute(method, path);
-        if (TRANSFER_ROUTES.contains(route)) {
-            beforeTransfer.run();
-        }
-        return switch (route) {
+        return switch (formatRoute(method, path)) {
             case "GET status" -> registry.getStatus();
             case "GET clusters" -> registry.getClusters();
             case "GET wallets/{id}" -> registry.getWallet(parseInt("accountId", path.group(2)));
@@ -74,6 +61,12 @@ final class RegistryRoutes implements Routes {
             case "POST claims" -> registry.claimWithdrawal(parseJson(body, WithdrawalProof.class));
             case "POST fundings" -> registry.fundAccounts(parseJson(body, FundingRequest.class));
             case "POST receipts" -> registry.renewReceipt(parseJson(body, JournalReceipt.class));
+            case "GET depositreceipts" ->
+                registry.getDepositReceipts(parsePage(uri).after());
+            case "POST depositreceipts" -> {
+                registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
+                yield Map.of();
+            }
             case "POST checkpoints" -> {
                 postCheckpoint(body);
                 yield Map.of();
@@ -117,7 +110,7 @@ final class RegistryRoutes implements Routes {
         }
     }
 
-    private static Page parsePage(URI uri) {
+    static Page parsePage(URI uri) {
         var page = new Page(-1, DEFAULT_PAGE_LENGTH);
         for (String parameter :
                 uri.getRawQuery() == null ? new String[0] : uri.getRawQuery().split("&", -1)) {

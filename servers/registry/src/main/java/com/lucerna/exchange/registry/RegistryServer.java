@@ -31,7 +31,7 @@ public final class RegistryServer implements AutoCloseable {
     private final InetSocketAddress boundAddress;
 
     public RegistryServer(StoredRegistry stored, InetSocketAddress address, SslContext tls) {
-        this(new RegistryRoutes(stored.getRegistry(), stored::waitForReceipts), address, tls, new UploadBudget());
+        this(new ConfirmingRoutes(stored.getRegistry(), stored.getConfirmation()), address, tls, new UploadBudget());
     }
 
     /** Serves the mirror's copy of the journal instead. */

@@ -143,7 +143,10 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
                     HttpResponseStatus.OK.code(), content.consumeContent(input -> routeRequest(head, input)));
         } catch (RegistryUnavailableException e) {
             LOGGER.debug("request failed: uri={}", head.uri(), e);
-            return createUnavailableResponse();
+            // The message of a nested failure names files and hosts, which are not for anonymous clients.
+            return e.getCause() == null
+                    ? createUnavailableResponse(String.valueOf(e.getMessage()))
+                    : createUnavailableResponse();
         } catch (RegistryRefusalException e) {
             return createResponse(e.getCode().getHttpStatus(), e.toRefusal());
         } catch (RuntimeException e) {
@@ -156,13 +159,17 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         if (!routes.isAuthorized(source)) {
             throw new RegistryRefusalException(RefusalCode.UNAUTHORIZED, "source=" + source + " may not use this port");
         }
-        return routes.handleRequest(head.method().name(), parseUri(head.uri()), input);
+        return routes.handleRequest(source, head.method().name(), parseUri(head.uri()), input);
     }
 
     private static FullHttpResponse createUnavailableResponse() {
+        return createUnavailableResponse("the registry cannot serve the request at present");
+    }
+
+    private static FullHttpResponse createUnavailableResponse(String cause) {
         return createResponse(
                 HttpResponseStatus.SERVICE_UNAVAILABLE.code(),
-                Map.of("message", "the outcome is unknown; repeat the request"));
+                Map.of("message", "the outcome is unknown; repeat the request", "cause", cause));
     }
 
     private static URI parseUri(String text) {

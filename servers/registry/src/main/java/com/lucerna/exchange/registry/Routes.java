@@ -8,6 +8,11 @@ interface Routes {
     /** Returns the value of the response's body. */
     Object handleRequest(String method, URI uri, InputStream body);
 
+    /** Handles a request of {@code source}, which is a certificate's subject or an address. */
+    default Object handleRequest(Object source, String method, URI uri, InputStream body) {
+        return handleRequest(method, uri, body);
+    }
+
     /** Returns whether {@code source}, which is a certificate's subject or an address, may send requests. */
     default boolean isAuthorized(Object source) {
         return true;

@@ -14,6 +14,7 @@ import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,6 +44,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private final CheckpointTable checkpoints;
 
     private final Receipts receipts;
+    private final DepositReceipts depositReceipts;
     private volatile boolean hasCaughtUp;
 
     /** Creates a registry that answers nothing until {@link #catchUp} has succeeded. */
@@ -52,6 +55,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
+        depositReceipts = new DepositReceipts(ledger, genesis.walletMasterSecret());
     }
 
     /** Creates a registry that loses its contents when it is closed, for tests. */
@@ -89,11 +93,61 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return receipts.hasSeenLoss() ? tables.computeInTransaction(receipts::findLostReceipt) : Optional.empty();
     }
 
-    /** Lets the registry go on without the entries of {@link #findLostReceipt}. */
-    public void acceptLoss() {
+    List<DepositReceipt> listLostDeposits() {
+        return depositReceipts.hasLostReceipts()
+                ? tables.computeInTransaction(depositReceipts::listLostReceipts)
+                : List.of();
+    }
+
+    /** Lets the registry go on without the entries of {@link #findLostReceipt}, and returns the lines of a report. */
+    public List<String> acceptLoss() {
+        return acceptLoss(0, 0);
+    }
+
+    /** Also covers the deposits that the exchange has credited up to {@code depositCursor}, whose sum is {@code creditedTotal}. */
+    public List<String> acceptLoss(long depositCursor, long creditedTotal) {
+        return tables.computeInTransaction(() -> {
+            JournalReceipt receipt = receipts.findLostReceipt().orElse(JournalReceipt.NONE);
+            long lastNumber = ledger.getLastDepositNumber();
+            long missingCount = depositCursor - lastNumber;
+            if (missingCount <= 0 && receipt.equals(JournalReceipt.NONE)) {
+                throw new UserInputException("no receipt shows that the registry has lost entries");
+            }
+            if (missingCount > 0
+                    && (missingCount > Integer.MAX_VALUE
+                            || creditedTotal - ledger.getDepositedTotal(lastNumber) < missingCount)) {
+                throw new UserInputException("depositCursor=" + depositCursor + " and depositedTotal=" + creditedTotal
+                        + " units do not continue the registry's lastDepositNumber=" + lastNumber
+                        + " and depositedTotal=" + ledger.getDepositedTotal(lastNumber));
+            }
+            List<String> report = new ArrayList<>(
+                    depositCursor > receipt.lastDepositNumber()
+                            ? depositReceipts.restoreDeposits(depositCursor, creditedTotal)
+                            : depositReceipts.restoreDeposits(receipt.lastDepositNumber(), receipt.depositedTotal()));
+            report.add("Other changes of wallets after entry_count=" + tables.getEntryCount()
+                    + " are lost: repeat the later fundings of wallets and the later claims.");
+            receipts.acceptLoss(receipt);
+            return report;
+        });
+    }
+
+    @Override
+    public DepositReceipt.Page getDepositReceipts(long afterNumber) {
+        return computeInTransaction(() -> {
+            long checkpointedNumber = checkpoints
+                    .findCheckpoint(checkpoints.getLatestEpoch())
+                    .map(certificate -> certificate.checkpoint().depositCursor())
+                    .orElse(0L);
+            return new DepositReceipt.Page(
+                    checkpointedNumber, depositReceipts.createReceipts(Math.max(afterNumber, checkpointedNumber)));
+        });
+    }
+
+    @Override
+    public void postDepositReceipt(DepositReceipt receipt) {
+        checkCaughtUp();
         tables.computeInTransaction(() -> {
-            receipts.acceptLoss(receipts.findLostReceipt()
-                    .orElseThrow(() -> new UserInputException("no receipt shows that the registry has lost entries")));
+            depositReceipts.addReceipt(receipt);
             return true;
         });
     }

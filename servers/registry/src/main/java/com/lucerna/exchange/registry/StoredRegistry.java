@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry;
 
+import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -7,22 +8,21 @@ import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.registry.journal.VersionOneDatabase;
+import com.lucerna.exchange.settlement.DepositReceipt;
+import com.lucerna.exchange.settlement.DepositReceiptFile;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.agrona.concurrent.SystemNanoClock;
 import org.slf4j.LoggerFactory;
 
 /** A {@link SqliteRegistry} on a file and a mirror, with the rules for when two empty copies may start a journal. */
 public final class StoredRegistry implements AutoCloseable {
-    /** Each operator presents its receipt five times a second. */
-    private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(2);
-
     private final Journal local;
     private final Journal mirror;
     private final MirroredJournal journal;
@@ -30,11 +30,12 @@ public final class StoredRegistry implements AutoCloseable {
     private final Path markerFile;
     private final SqliteRegistry registry;
     private final Path lostReceiptFile;
+    private final DepositReceiptFile lostDepositFile;
+    private final JournalConfirmation confirmation;
+    private final Digest secret;
+    private final Set<Digest> savedDepositTags = new HashSet<>();
     private JournalReceipt savedReceipt;
     private boolean hasStarted;
-
-    /** Null until the registry has caught up. */
-    private volatile @Nullable Long transferStartNs;
 
     /** Opens no journal yet. {@code markerFile} exists once the registry has run. */
     public StoredRegistry(Path databaseFile, Journal mirror, Path markerFile, RegistryGenesis genesis) {
@@ -46,6 +47,18 @@ public final class StoredRegistry implements AutoCloseable {
         journal = new MirroredJournal(local, mirror);
         versionOneDatabase = new VersionOneDatabase(databaseFile, genesis.exchangeId());
         registry = new SqliteRegistry(journal, genesis);
+        lostDepositFile = new DepositReceiptFile(databaseFile.resolveSibling("lost-deposits.jsonl"));
+        secret = genesis.walletMasterSecret();
+        confirmation = new JournalConfirmation(registry, secret, SystemNanoClock.INSTANCE);
+    }
+
+    JournalConfirmation getConfirmation() {
+        return confirmation;
+    }
+
+    /** Returns whether both copies are up to date, and no check of the journal has been refusing changes for long. */
+    public boolean isAcceptingChanges() {
+        return registry.isHealthy() && confirmation.findAlarm().isEmpty();
     }
 
     public SqliteRegistry getRegistry() {
@@ -63,22 +76,19 @@ public final class StoredRegistry implements AutoCloseable {
      * @throws UserInputException if the registry must not run on these copies
      */
     public void catchUp() {
-        // A second new journal would reuse deposit numbers and pay withdrawals again.
-        if (!hasStarted
-                && journal.synchronizeCopies().entryCount() == 0
-                && !versionOneDatabase.importRows(local)
-                && Files.exists(markerFile)) {
-            throw new UserInputException(
-                    local + " and its mirror " + mirror
-                            + " are both missing, empty or damaged, but this registry has run before; restore it from a backup");
-        }
-        if (transferStartNs == null && journal.synchronizeCopies().entryCount() == 0) {
-            transferStartNs = System.nanoTime();
+        if (!hasStarted && journal.synchronizeCopies().entryCount() == 0) {
+            startJournal();
         }
         registry.catchUp(savedReceipt);
-        if (transferStartNs == null) {
-            transferStartNs = System.nanoTime() + RECEIPT_TIMEOUT.toNanos();
+        if (!hasStarted) {
+            lostDepositFile.readReceipts(receipt -> {
+                registry.postDepositReceipt(receipt);
+                if (receipt.verifyTag(secret)) {
+                    savedDepositTags.add(receipt.tag());
+                }
+            });
         }
+        saveLostDeposits();
         registry.findLostReceipt()
                 .filter(receipt -> !receipt.equals(savedReceipt))
                 .ifPresent(this::saveLostReceipt);
@@ -88,27 +98,49 @@ public final class StoredRegistry implements AutoCloseable {
                         markerFile, "While this file exists, the registry does not create a new database.\n");
             }
             versionOneDatabase.markObsolete();
+            confirmation.markStarted();
             hasStarted = true;
         }
     }
 
-    /** Delays a transfer after a restart, until the operators that are up have had time to prove that both copies are old. */
-    public void waitForReceipts() {
-        Long startNs = transferStartNs;
-        if (startNs == null) {
-            throw new RegistryUnavailableException("the registry is starting");
-        }
-        while (startNs - System.nanoTime() > 0) {
-            LockSupport.parkNanos(startNs - System.nanoTime());
+    private void startJournal() {
+        if (versionOneDatabase.importRows(local)) {
+            confirmation.markMigrated();
+        } else if (Files.exists(markerFile)) {
+            // A second new journal would reuse deposit numbers and pay withdrawals again.
+            throw new UserInputException(
+                    local + " and its mirror " + mirror
+                            + " are both missing, empty or damaged, but this registry has run before; restore it from a backup");
+        } else {
+            confirmation.markNewJournal();
         }
     }
 
     public List<String> listAlarms() {
-        return registry.findLostReceipt().stream()
+        return registry
+                .findLostReceipt()
                 .map(receipt -> "CRITICAL: both copies of the journal lack confirmed entries, up to entryCount="
                         + receipt.entryCount() + " lastDepositNumber=" + receipt.lastDepositNumber()
+                        + "; operators have returned the deposits up to number="
+                        + registry.listLostDeposits().stream()
+                                .mapToLong(DepositReceipt::getLastNumber)
+                                .max()
+                                .orElse(0)
                         + ". Put back a newer copy, or run 'lucerna registry --accept-loss'.")
+                .or(confirmation::findAlarm)
+                .stream()
                 .toList();
+    }
+
+    /** The file passes the deposits to the process that accepts the loss. */
+    private void saveLostDeposits() {
+        List<DepositReceipt> unsaved = registry.listLostDeposits().stream()
+                .filter(receipt -> !savedDepositTags.contains(receipt.tag()))
+                .toList();
+        if (!unsaved.isEmpty()) {
+            lostDepositFile.appendReceipts(unsaved);
+            unsaved.forEach(receipt -> savedDepositTags.add(receipt.tag()));
+        }
     }
 
     /** The file keeps the registry from answering after a restart while no operator is up. */

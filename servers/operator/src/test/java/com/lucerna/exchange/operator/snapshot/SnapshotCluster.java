@@ -46,6 +46,8 @@ final class SnapshotCluster implements AutoCloseable {
     static final String EXCHANGE_ID = "test";
 
     private static final SigningKey ADMINISTRATOR_KEY = createKey(0, 0);
+    static final RegistryGenesis GENESIS = new RegistryGenesis(
+            EXCHANGE_ID, ADMINISTRATOR_KEY.getVerifyingKey(), describeCluster(1), Digest.ZERO, true);
     private static final SnapshotSettings SETTINGS = new SnapshotSettings(10, 10, 10, 8);
 
     SqliteRegistry registry = createRegistry();
@@ -125,8 +127,7 @@ final class SnapshotCluster implements AutoCloseable {
     }
 
     private static SqliteRegistry createRegistry() {
-        SqliteRegistry created = SqliteRegistry.createInMemory(new RegistryGenesis(
-                EXCHANGE_ID, ADMINISTRATOR_KEY.getVerifyingKey(), describeCluster(1), Digest.ZERO, true));
+        SqliteRegistry created = SqliteRegistry.createInMemory(GENESIS);
         created.fundAccounts(FundingRequest.createFaucetRequest(
                 1, List.of(new Grant(SyntheticState.ACCOUNT_ID, 0, SyntheticState.DEPOSITED_TOTAL))));
         return created;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.registry.command;
 
+import com.lucerna.exchange.client.Decimals;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.ExchangeConfig;
@@ -10,6 +11,7 @@ import com.lucerna.exchange.registry.RegistryServer;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.StoredRegistry;
 import com.lucerna.exchange.registry.journal.DatabaseFiles;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryJson;
@@ -18,20 +20,26 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.telemetry.Logging;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
+import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs the registry until the process is stopped. Every answer is already synced, so it needs no shutdown step. */
@@ -56,34 +64,92 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                     "Instead of serving, lets a registry whose two copies are old, and which may be running, go on without the later entries.")
     private boolean isLossAccepted;
 
+    @ArgGroup(
+            exclusive = false,
+            heading = "With --accept-loss, if no operator has a receipt; 'lucerna restore' prints both:%n")
+    private @Nullable CreditedDeposits creditedDeposits;
+
+    @Option(
+            names = "--confirm-journal",
+            description =
+                    "Instead of serving, tells the running registry that its disks are not old, so that it accepts changes without operators.")
+    private boolean isJournalConfirmed;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    /** The deposits in the exchange's state. */
+    static final class CreditedDeposits {
+        @Option(
+                names = "--deposit-cursor",
+                required = true,
+                paramLabel = "NUMBER",
+                description = "The last credited deposit.")
+        private long cursor;
+
+        @Option(
+                names = "--deposited-total",
+                required = true,
+                paramLabel = "AMOUNT",
+                description = "The sum of the credited deposits.")
+        private BigDecimal total = BigDecimal.ZERO;
+    }
+
     @Override
     public Integer call() throws InterruptedException {
         Deployment deployment = deploymentOption.loadDeployment();
         Path databaseFile =
                 deployment.getDataDirectory(Deployment.REGISTRY_NAME).resolve(SqliteRegistry.DATABASE_FILE_NAME);
+        if (Stream.of(isLossAccepted, isJournalConfirmed, backupFile != null)
+                        .filter(isSet -> isSet)
+                        .count()
+                > 1) {
+            throw new UserInputException("--accept-loss, --confirm-journal and --backup-to exclude each other");
+        }
+        if (creditedDeposits != null && !isLossAccepted) {
+            throw new UserInputException("--deposit-cursor and --deposited-total need --accept-loss");
+        }
         try {
             if (isLossAccepted) {
                 acceptLoss(deployment, databaseFile);
+            } else if (isJournalConfirmed) {
+                try (HttpRegistry registry = HttpRegistry.createClient(deployment, Deployment.REGISTRY_NAME)) {
+                    registry.confirmJournal();
+                }
             } else if (backupFile == null) {
                 serveRegistry(deployment, databaseFile);
             } else if (Files.exists(databaseFile) && !Files.exists(backupFile)) {
-                DatabaseFiles.copyDatabase(databaseFile, backupFile);
+                writeBackup(deployment, databaseFile, backupFile);
             } else {
                 throw new UserInputException(databaseFile + " must exist, and --backup-to=" + backupFile + " must not");
             }
-        } catch (RegistryException e) {
+        } catch (RegistryException | IllegalArgumentException e) {
             throw new UserInputException(String.valueOf(e.getMessage()), e);
         }
         return 0;
     }
 
     private void acceptLoss(Deployment deployment, Path databaseFile) {
-        if (backupFile != null) {
-            throw new UserInputException("--accept-loss and --backup-to exclude each other");
-        }
         try (StoredRegistry stored = openRegistry(deployment, databaseFile)) {
             stored.catchUp();
-            stored.getRegistry().acceptLoss();
+            List<String> report = creditedDeposits == null
+                    ? stored.getRegistry().acceptLoss()
+                    : stored.getRegistry()
+                            .acceptLoss(creditedDeposits.cursor, Decimals.toCashUnits(creditedDeposits.total));
+            report.forEach(Objects.requireNonNull(spec).commandLine().getOut()::println);
+        }
+    }
+
+    private void writeBackup(Deployment deployment, Path databaseFile, Path targetFile) {
+        try {
+            DatabaseFiles.copyDatabase(databaseFile, targetFile);
+        } catch (UserInputException e) {
+            Objects.requireNonNull(spec)
+                    .commandLine()
+                    .getErr()
+                    .println("warning: " + e.getMessage()
+                            + "; copying the mirror instead. A restart of the registry repairs a damaged file.");
+            MirrorLocation.copyMirror(deployment, targetFile);
         }
     }
 
@@ -158,8 +224,8 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
         var metrics = new Metrics();
         metrics.registerGauge(
                 "registry_is_healthy",
-                "1 while both copies of the journal are up to date",
-                () -> registry.isHealthy() ? 1 : 0);
+                "1 while both copies of the journal are up to date and confirmed",
+                () -> stored.isAcceptingChanges() ? 1 : 0);
         metrics.registerGauge(
                 "registry_copied_entries",
                 "Journal entries that one copy lacked and received from the other",

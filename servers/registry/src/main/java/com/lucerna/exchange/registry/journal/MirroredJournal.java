@@ -49,7 +49,14 @@ public final class MirroredJournal implements AutoCloseable {
     /** The mirror comes first: it accepts one entry for each number, even from two registry processes. */
     void appendEntry(JournalEntry entry) {
         mirror.appendEntries(List.of(entry));
-        local.appendEntries(List.of(entry));
+        try {
+            local.appendEntries(List.of(entry));
+        } catch (RegistryUnavailableException e) {
+            // While this process accepts a loss, the running registry may copy the entry from the mirror.
+            if (!local.getHead().equals(entry.computeHead())) {
+                throw e;
+            }
+        }
     }
 
     @Override

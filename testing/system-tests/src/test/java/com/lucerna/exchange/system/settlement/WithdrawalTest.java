@@ -110,6 +110,8 @@ class WithdrawalTest {
         Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(Deployment.REGISTRY_NAME);
         Files.move(dataDirectory, directory.resolve("first-lost-registry"));
         trading.exchange.waitUntilRecovered();
+        // The first claim after a start waits until the operators have confirmed the journal.
+        trading.runCommand("claim", "--account", accountId).expectSuccess();
         trading.cluster.listOperators().forEach(trading.cluster::killNode);
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");

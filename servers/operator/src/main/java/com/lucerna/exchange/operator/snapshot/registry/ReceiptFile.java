@@ -1,44 +1,99 @@
 package com.lucerna.exchange.operator.snapshot.registry;
 
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the registry's latest receipt, by which a registry that returns on old disks learns that they are old. */
+/**
+ * Keeps the registry's latest receipt durably, by which a registry that returns on old disks learns that they are old, and returns
+ * the deposits that such a registry has lost.
+ */
 public final class ReceiptFile {
+    /** The names of an operator's receipt files start with this. They describe the registry, so a restore keeps them. */
+    public static final String NAME_PREFIX = "registry-";
+
+    /** A registry that answers nothing gets the deposits again after this many renewals, because its disks may have changed. */
+    private static final int FAILURES_PER_UPLOAD = 25;
+
     private final Registry registry;
     private final Path file;
+    private final DepositReceiptStore deposits;
     private @Nullable JournalReceipt receipt;
+    private JournalReceipt savedReceipt = JournalReceipt.NONE;
+    private int failureCount;
+    private boolean isWriteFailing;
 
     public ReceiptFile(Registry registry, Path dataDirectory) {
         this.registry = registry;
-        file = dataDirectory.resolve("registry-receipt.json");
+        file = dataDirectory.resolve(NAME_PREFIX + "receipt.json");
+        deposits = new DepositReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "deposits.jsonl"));
     }
 
     /** Presents the receipt, and keeps the new one. It throws if the registry does not answer. */
     public void renewReceipt() {
-        JournalReceipt earlier = receipt == null ? JournalReceipt.readFile(file) : receipt;
+        if (receipt == null) {
+            savedReceipt = JournalReceipt.readFile(file);
+            receipt = savedReceipt;
+        }
+        receipt = exchangeReceipt(receipt);
         try {
-            receipt = registry.renewReceipt(earlier);
-            if (!receipt.equals(earlier)) {
-                // In place and unsynced, because a sync or a truncation would delay the syncs of the log on this disk.
-                Files.writeString(
-                        file,
-                        "%-512s".formatted(RegistryJson.MAPPER.writeValueAsString(receipt)),
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE);
+            if (receipt.lossCount() != savedReceipt.lossCount()) {
+                deposits.archiveReceipts(".loss-" + receipt.lossCount());
             }
+            if (!receipt.equals(savedReceipt)) {
+                saveReceipt(receipt);
+            }
+            deposits.fetchReceipts(receipt.lastDepositNumber());
+            isWriteFailing = false;
+        } catch (IOException | UncheckedIOException e) {
+            if (!isWriteFailing) {
+                LoggerFactory.getLogger(ReceiptFile.class)
+                        .warn("cannot write the receipts beside file={}: {}", file, e.toString());
+            }
+            isWriteFailing = true;
+        }
+    }
+
+    /** Presents the stored receipts and changes no file. It throws if the registry does not answer, or has lost entries. */
+    public void presentReceipts() {
+        var _ = exchangeReceipt(JournalReceipt.readFile(file));
+    }
+
+    private JournalReceipt exchangeReceipt(JournalReceipt earlier) {
+        try {
+            JournalReceipt current = registry.renewReceipt(earlier);
+            failureCount = 0;
+            return current;
         } catch (RegistryRefusalException _) {
             // The registry of release 0.1.0 issues no receipts.
-        } catch (IOException e) {
-            LoggerFactory.getLogger(ReceiptFile.class).warn("cannot write file={}: {}", file, e.toString());
+            return earlier;
+        } catch (RegistryUnavailableException e) {
+            if (failureCount % FAILURES_PER_UPLOAD == 0) {
+                deposits.postReceipts();
+            }
+            failureCount++;
+            throw e;
         }
+    }
+
+    /** Overwrites one sector in place, because a rename or a truncation would delay the syncs of the log on this disk. */
+    private void saveReceipt(JournalReceipt current) throws IOException {
+        String text = "%-512s".formatted(RegistryJson.MAPPER.writeValueAsString(current));
+        if (Files.exists(file)) {
+            Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+        } else {
+            DurableFiles.replaceFile(file, text, DurableFiles.Access.PUBLIC);
+        }
+        savedReceipt = current;
     }
 }

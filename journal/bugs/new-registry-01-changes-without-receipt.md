@@ -1,0 +1,16 @@
+# new-registry-01: A rollback of both copies goes undetected if no receipt covers the lost changes
+
+State: open.
+
+**Found** while fixing [kb01](kb01-claim-paid-twice.md), of which it is the remainder.
+
+**Symptom.** Both copies return to a state that still contains every operator's receipt. The changes after it, which were made in the last
+200 ms or while no operator ran, are lost with no alarm. A lost claim can be paid again, into a wallet that has lost the first payment. A
+lost deposit that was not credited is back in its wallet. A credited one is always detected.
+
+**Why it stays.** Claims are promised to work while every operator is down. Such a claim is recorded on the two copies and nowhere else, so after
+both lose it, every disk is as if it had never been made, and no check can tell the two histories apart. The only fix is to confirm no
+transfer before a majority of operators has synced its receipt. That ends claims during an outage of the cluster, which is when they
+matter most. Waiting only while operators answer would again let a timeout end a safety check.
+
+**Test.** `JournalConfirmationTest.paysNoClaimAgainThatNoReceiptCovers`, an expected failure.

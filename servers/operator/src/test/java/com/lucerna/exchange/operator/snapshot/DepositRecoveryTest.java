@@ -1,0 +1,162 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
+import com.lucerna.exchange.registry.RegistryGenesis;
+import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
+import com.lucerna.exchange.settlement.Deposit;
+import com.lucerna.exchange.settlement.DepositReceipt;
+import com.lucerna.exchange.settlement.DepositReceiptFile;
+import com.lucerna.exchange.settlement.FundingRequest;
+import com.lucerna.exchange.settlement.Grant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A registry that accepts the loss of entries takes its deposits back from an operator's receipts. */
+class DepositRecoveryTest {
+    private static final int ACCOUNT_ID = 7;
+    private static final RegistryGenesis GENESIS = SnapshotCluster.GENESIS;
+
+    private final List<MemoryJournal> copies =
+            List.of(new MemoryJournal(GENESIS.exchangeId()), new MemoryJournal(GENESIS.exchangeId()));
+
+    @TempDir
+    Path directory;
+
+    private SqliteRegistry registry;
+    private long backupEntryCount;
+
+    @BeforeEach
+    void fundWalletAndTakeBackup() {
+        startRegistry();
+        registry.fundAccounts(FundingRequest.createFaucetRequest(1, List.of(new Grant(ACCOUNT_ID, 100, 1))));
+        backupEntryCount = copies.getFirst().getHead().entryCount();
+    }
+
+    @AfterEach
+    void closeRegistry() {
+        registry.close();
+    }
+
+    @Test
+    void restoresEachDepositToItsAccountAndDebitsItsWalletOnce() throws IOException {
+        var operator = new ReceiptFile(registry, directory);
+        Deposit first = depositFunds(1, 30);
+        operator.renewReceipt();
+        Files.writeString(directory.resolve("registry-deposits.jsonl"), "\n{\"torn", StandardOpenOption.APPEND);
+        registry.fundAccounts(FundingRequest.createFaucetRequest(
+                2,
+                IntStream.rangeClosed(1, 12_000)
+                        .mapToObj(id -> new Grant(id, 0, id))
+                        .toList()));
+        operator.renewReceipt();
+        operator.renewReceipt();
+        List<Deposit> confirmed = readDeposits();
+
+        rollBackAndPresentReceipts(directory);
+        List<String> report = registry.acceptLoss();
+
+        assertThat(readDeposits()).isEqualTo(confirmed);
+        assertThat(report.getFirst())
+                .isEqualTo("restored deposit_number=2 account=7 amount=0.000030 wallet_debit=0.000030");
+        assertThat(report).noneMatch(line -> line.startsWith("NOT"));
+        assertThat(depositFunds(1, 30)).isEqualTo(first);
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(70);
+    }
+
+    @Test
+    void listsTheDepositsThatOnlyAForgedReceiptCovers() {
+        depositFunds(1, 30);
+        depositFunds(2, 12);
+        DepositReceipt genuine = registry.getDepositReceipts(1).receipts().getFirst();
+        depositFunds(3, 5);
+        DepositReceipt last = registry.getDepositReceipts(3).receipts().getFirst();
+        new ReceiptFile(registry, directory).renewReceipt();
+        var forgedEntries =
+                List.of(new DepositReceipt.Entry(8, 30, false, 0), new DepositReceipt.Entry(8, 12, false, 0));
+        new DepositReceiptFile(directory.resolve("registry-deposits.jsonl"))
+                .replaceReceipts(List.of(new DepositReceipt(2, 1, forgedEntries, genuine.tag()), last));
+
+        rollBackAndPresentReceipts(directory);
+
+        assertThat(registry.acceptLoss().getFirst()).startsWith("NOT restored deposit_numbers=2..3 total=0.000042");
+        assertThat(readDeposits())
+                .noneMatch(deposit -> deposit.accountId() == 8)
+                .endsWith(new Deposit(4, ACCOUNT_ID, 5));
+        assertThat(registry.getStatus().depositedTotal()).isEqualTo(48);
+    }
+
+    @Test
+    void restoresTheDepositOfAnOperatorThatWasDownWhenTheLossWasAccepted(@TempDir Path lateDirectory) {
+        depositFunds(1, 30);
+        new ReceiptFile(registry, directory).renewReceipt();
+        depositFunds(2, 12);
+        new ReceiptFile(registry, lateDirectory).renewReceipt();
+        List<Deposit> confirmed = readDeposits();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        var lateOperator = new ReceiptFile(registry, lateDirectory);
+        assertThatThrownBy(lateOperator::renewReceipt).hasMessageContaining("lack confirmed entries");
+        registry.acceptLoss();
+        lateOperator.renewReceipt();
+        assertThat(readDeposits()).isEqualTo(confirmed);
+    }
+
+    @Test
+    void dropsTheReceiptsThatACheckpointCovers() {
+        try (var cluster = new SnapshotCluster()) {
+            var operator = new ReceiptFile(cluster.registry, directory);
+            operator.renewReceipt();
+            assertThat(readStoredNumbers()).containsExactly(1L);
+
+            cluster.completeEpoch(1);
+            cluster.registry.fundAccounts(FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 0, 1))));
+            operator.renewReceipt();
+            assertThat(readStoredNumbers()).containsExactly(2L);
+        }
+    }
+
+    private List<Long> readStoredNumbers() {
+        List<Long> numbers = new ArrayList<>();
+        new DepositReceiptFile(directory.resolve("registry-deposits.jsonl"))
+                .readReceipts(receipt -> numbers.add(receipt.getLastNumber()));
+        return numbers;
+    }
+
+    private void startRegistry() {
+        registry = new SqliteRegistry(new MirroredJournal(copies.getFirst(), copies.getLast()), GENESIS);
+        registry.catchUp();
+    }
+
+    private void rollBackAndPresentReceipts(Path operatorDirectory) {
+        registry.close();
+        copies.forEach(copy -> copy.truncateEntries(backupEntryCount));
+        startRegistry();
+        assertThatThrownBy(new ReceiptFile(registry, operatorDirectory)::renewReceipt)
+                .hasMessageContaining("lack confirmed entries");
+    }
+
+    private Deposit depositFunds(long requestId, long amount) {
+        return registry.depositFunds(GENESIS.deriveWalletKey(ACCOUNT_ID).createDepositRequest(requestId, amount));
+    }
+
+    private List<Deposit> readDeposits() {
+        List<Deposit> deposits = new ArrayList<>(registry.getDeposits(0, 10_000));
+        deposits.addAll(registry.getDeposits(10_000, 10_000));
+        return deposits;
+    }
+}

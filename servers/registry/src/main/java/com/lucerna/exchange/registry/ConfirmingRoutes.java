@@ -1,0 +1,85 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.transport.CertificateSubjects;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
+
+/** Passes the evidence in operators' requests to a {@link JournalConfirmation}, and admits changes only once it suffices. */
+final class ConfirmingRoutes implements Routes {
+    private static final String ANONYMOUS_SOURCE = "anonymous";
+
+    private final SqliteRegistry registry;
+    private final JournalConfirmation confirmation;
+    private final RegistryRoutes routes;
+
+    ConfirmingRoutes(SqliteRegistry registry, JournalConfirmation confirmation) {
+        this.registry = registry;
+        this.confirmation = confirmation;
+        routes = new RegistryRoutes(registry);
+    }
+
+    @Override
+    public Object handleRequest(String method, URI uri, InputStream body) {
+        return handleRequest(ANONYMOUS_SOURCE, method, uri, body);
+    }
+
+    @Override
+    public Object handleRequest(Object source, String method, URI uri, InputStream body) {
+        Optional<PeerIdentity> operator = findOperator(source);
+        switch (RegistryRoutes.formatRoute(method, RegistryRoutes.matchPath(uri))) {
+            case "POST receipts" -> {
+                return renewReceipt(operator, RegistryRoutes.parseJson(body, JournalReceipt.class));
+            }
+            case "POST confirmations" -> {
+                confirmJournal(source);
+                return Map.of();
+            }
+            case "GET clusters" -> operator.ifPresent(confirmation::addClusterPoll);
+            case "GET deposits" ->
+                operator.ifPresent(leader -> confirmation.addDepositCursor(
+                        leader, RegistryRoutes.parsePage(uri).after()));
+            case "POST deposits", "POST claims", "POST fundings" ->
+                confirmation.requireStage(JournalConfirmation.Stage.COMPLETE, operator.isEmpty());
+            case "POST checkpoints", "POST approvals", "POST announcements", "POST aborts" ->
+                confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
+            default -> {}
+        }
+        return routes.handleRequest(method, uri, body);
+    }
+
+    /** An unconfirmed registry issues no receipt, because that would confirm an old journal after the next start. */
+    private JournalReceipt renewReceipt(Optional<PeerIdentity> operator, JournalReceipt earlier) {
+        operator.ifPresent(confirmation::addReceiptRequest);
+        JournalReceipt current = registry.renewReceipt(earlier);
+        operator.ifPresent(identity -> confirmation.addReceipt(identity, earlier));
+        return confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH) ? current : earlier;
+    }
+
+    private void confirmJournal(Object source) {
+        if (!(source instanceof X500Principal subject && subject.getName().equals(RegistryTls.REGISTRY_SUBJECT))) {
+            throw new RegistryRefusalException(
+                    RefusalCode.UNAUTHORIZED, "source=" + source + " lacks the registry's certificate");
+        }
+        confirmation.confirmByAdministrator();
+    }
+
+    private static Optional<PeerIdentity> findOperator(Object source) {
+        try {
+            return source instanceof X500Principal subject
+                    ? Optional.of(CertificateSubjects.parseSubject(subject))
+                            .filter(identity -> identity.role() == PeerIdentity.Role.OPERATOR)
+                    : Optional.empty();
+        } catch (SSLException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.checkpoint.Digest;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the journal that the registry started with is known to be complete. Both of its copies may be old, so only the
+ * operators' evidence or the administrator ends that check. The clock only limits waits and delays the alarm. Thread-safe.
+ */
+final class JournalConfirmation {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JournalConfirmation.class);
+
+    /** The time after the catch-up in which running operators normally present their evidence. */
+    private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
+    /** The time that a change waits after {@link #START_TIMEOUT_NS}, before it is refused. */
+    private static final long REQUEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The stages in ascending order. */
+    enum Stage {
+        UNCONFIRMED,
+        /** The journal holds what a cluster's receipts cover. Changes that move no money need no leader. */
+        RECEIPTS_MATCH,
+        /** The journal also holds every deposit that this cluster's leader has credited. */
+        COMPLETE
+    }
+
+    private final Registry registry;
+    private final Digest secret;
+    private final NanoClock clock;
+
+    /** The operators that have presented a receipt for this journal, or run a release without receipts. */
+    private final Set<PeerIdentity> witnesses = new HashSet<>();
+
+    private final Set<PeerIdentity> operatorsWithoutReceipt = new HashSet<>();
+
+    /** The operators whose last request for the clusters was followed by none for a receipt. */
+    private final Set<PeerIdentity> clusterPollers = new HashSet<>();
+
+    private final Map<Integer, Long> depositCursorsByGeneration = new HashMap<>();
+    private boolean isMigrated;
+    private volatile Stage stage = Stage.UNCONFIRMED;
+
+    /** Null until the registry has caught up. */
+    private volatile @Nullable Long startNs;
+
+    JournalConfirmation(Registry registry, Digest secret, NanoClock clock) {
+        this.registry = registry;
+        this.secret = secret;
+        this.clock = clock;
+    }
+
+    /** Records that the registry has caught up. */
+    void markStarted() {
+        startNs = clock.nanoTime();
+    }
+
+    /** Records that the exchange is new, so that no earlier entry exists. */
+    synchronized void markNewJournal() {
+        stage = Stage.COMPLETE;
+    }
+
+    /** Records that the journal was imported from a release that issued no receipts, so that none can be required. */
+    synchronized void markMigrated() {
+        isMigrated = true;
+    }
+
+    synchronized void addReceiptRequest(PeerIdentity operator) {
+        clusterPollers.remove(operator);
+    }
+
+    /** Adds a receipt that proves no loss. An operator on an empty disk has none, and so says nothing about the journal. */
+    synchronized void addReceipt(PeerIdentity operator, JournalReceipt receipt) {
+        if (stage != Stage.COMPLETE) {
+            (isMigrated || receipt.verifyTag(secret) ? witnesses : operatorsWithoutReceipt).add(operator);
+        }
+    }
+
+    /** An operator with receipts presents one before each request for the clusters. One of release 0.1.0 never does. */
+    synchronized void addClusterPoll(PeerIdentity operator) {
+        if (stage != Stage.COMPLETE && !clusterPollers.add(operator)) {
+            witnesses.add(operator);
+        }
+    }
+
+    /** Only an active leader requests deposits, and it requests those after the last one that its engine has credited. */
+    synchronized void addDepositCursor(PeerIdentity leader, long cursor) {
+        if (stage != Stage.COMPLETE) {
+            depositCursorsByGeneration.merge(leader.generation(), cursor, Math::max);
+        }
+    }
+
+    /** Replaces the missing evidence. It throws if the evidence at hand proves a loss. */
+    synchronized void confirmByAdministrator() {
+        Optional<String> loss = describeLostDeposits();
+        if (loss.isPresent()) {
+            throw new RegistryUnavailableException(loss.get());
+        }
+        LOGGER.warn("the administrator has confirmed the journal at stage={}", stage);
+        stage = Stage.COMPLETE;
+    }
+
+    boolean hasReached(Stage requiredStage) {
+        if (stage != Stage.COMPLETE) {
+            updateStage();
+        }
+        return stage.compareTo(requiredStage) >= 0;
+    }
+
+    /** Throws unless the stage is reached. An operator's request must not wait, because its evidence queues behind it. */
+    void requireStage(Stage requiredStage, boolean canWait) {
+        long requestNs = clock.nanoTime();
+        while (!hasReached(requiredStage)) {
+            if (!canWait || (isOverdue() && clock.nanoTime() - requestNs >= REQUEST_TIMEOUT_NS)) {
+                throw new RegistryUnavailableException(describeMissingEvidence());
+            }
+            LockSupport.parkNanos(POLL_INTERVAL_NS);
+        }
+    }
+
+    /** Returns nothing while the registry answers no request, which has an alarm of its own. */
+    Optional<String> findAlarm() {
+        try {
+            return !isOverdue() || hasReached(Stage.COMPLETE)
+                    ? Optional.empty()
+                    : Optional.of("CRITICAL: " + describeMissingEvidence() + ".");
+        } catch (RegistryUnavailableException _) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean isOverdue() {
+        Long caughtUpNs = startNs;
+        return caughtUpNs != null && clock.nanoTime() - caughtUpNs >= START_TIMEOUT_NS;
+    }
+
+    private synchronized void updateStage() {
+        ClusterHistory history = registry.getClusters();
+        for (ClusterDescription cluster : List.of(history.getConfirmedCluster(), findActiveCluster(history))) {
+            if (stage != Stage.COMPLETE && hasEnoughWitnesses(cluster)) {
+                stage = Stage.RECEIPTS_MATCH;
+                if (depositCursorsByGeneration.containsKey(cluster.generation())
+                        && describeLostDeposits().isEmpty()) {
+                    stage = Stage.COMPLETE;
+                    LOGGER.info("the operators of generation={} have confirmed the journal", cluster.generation());
+                }
+            }
+        }
+    }
+
+    /** The pending cluster has taken over if it has an active leader. */
+    private ClusterDescription findActiveCluster(ClusterHistory history) {
+        return history.findPending()
+                .map(record -> record.announcement().cluster())
+                .filter(cluster -> depositCursorsByGeneration.containsKey(cluster.generation()))
+                .orElseGet(history::getConfirmedCluster);
+    }
+
+    /** Once every member has answered, no further receipt exists, as after a restore of all operators. */
+    private boolean hasEnoughWitnesses(ClusterDescription cluster) {
+        List<PeerIdentity> members = listMembers(cluster);
+        return members.stream().filter(witnesses::contains).count() >= cluster.getMajorityCount()
+                || members.stream()
+                        .allMatch(member -> witnesses.contains(member) || operatorsWithoutReceipt.contains(member));
+    }
+
+    private static List<PeerIdentity> listMembers(ClusterDescription cluster) {
+        return cluster.members().stream()
+                .map(member -> new PeerIdentity(PeerIdentity.Role.OPERATOR, cluster.generation(), member.id()))
+                .toList();
+    }
+
+    private Optional<String> describeLostDeposits() {
+        long lastNumber = registry.getStatus().lastDepositNumber();
+        return depositCursorsByGeneration.values().stream()
+                .max(Long::compare)
+                .filter(cursor -> cursor > lastNumber)
+                .map(
+                        cursor ->
+                                "both copies of the journal lack confirmed entries: the exchange has credited depositCursor="
+                                        + cursor
+                                        + ", but they end at lastDepositNumber=" + lastNumber
+                                        + ". Put back a newer copy, or start the other operators and follow the runbook 'Registry has lost entries'");
+    }
+
+    private synchronized String describeMissingEvidence() {
+        ClusterDescription cluster = findActiveCluster(registry.getClusters());
+        String missingEvidence = hasEnoughWitnesses(cluster)
+                ? "generation=" + cluster.generation() + " has no active leader"
+                : "it has no receipt from "
+                        + listMembers(cluster).stream()
+                                .filter(member -> !witnesses.contains(member))
+                                .map(PeerIdentity::formatCommonName)
+                                .toList();
+        return describeLostDeposits()
+                .orElse(
+                        "the registry's journal is not confirmed since its start: " + missingEvidence
+                                + ". Start the operators, or run 'lucerna registry --confirm-journal' if the registry's disks are not old");
+    }
+}

@@ -1,0 +1,216 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RegistryFixture.EXCHANGE_ID;
+import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
+import com.lucerna.exchange.settlement.ClaimReceipt;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.RegistryJson;
+import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.io.ByteArrayInputStream;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import javax.security.auth.x500.X500Principal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** After a start, only evidence lets the registry change its journal. Each reading of the clock is an hour later. */
+class JournalConfirmationTest {
+    private static final Object TRADER = "127.0.0.1";
+    private static final Object REGISTRY = new X500Principal(RegistryTls.REGISTRY_SUBJECT);
+
+    private final List<MemoryJournal> copies = List.of(new MemoryJournal(EXCHANGE_ID), new MemoryJournal(EXCHANGE_ID));
+    private long nowNs;
+    private SqliteRegistry registry;
+    private JournalConfirmation confirmation;
+    private Routes routes;
+    private WithdrawalProof proof;
+    private JournalReceipt receipt;
+
+    @BeforeEach
+    void createWithdrawalAndRestart() {
+        startRegistry();
+        RegistryFixture.fundVault(registry);
+        proof = RegistryFixture.registerWithdrawal(registry, 1, 1, 100);
+        receipt = registry.renewReceipt(JournalReceipt.NONE);
+        restartAt(receipt);
+    }
+
+    @AfterEach
+    void closeRegistry() {
+        registry.close();
+    }
+
+    @Test
+    void paysNoClaimAgainFromTwoOldCopies() {
+        confirmByOperators(receipt);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+        JournalReceipt laterReceipt = presentReceipt(1, 1, receipt);
+        restartAt(receipt);
+
+        assertClaimRefused("no receipt from [operator-1-0, operator-1-1, operator-1-2]");
+        presentReceipt(1, 0, receipt);
+        pollDeposits(1, 1);
+        assertClaimRefused("no receipt from [operator-1-1, operator-1-2]");
+        assertThatThrownBy(() -> presentReceipt(1, 1, laterReceipt)).hasMessageContaining("lack confirmed entries");
+        assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("lack confirmed entries");
+        assertClaimRefused("lack confirmed entries");
+    }
+
+    @Test
+    void refusesEveryChangeAndRaisesAnAlarmWithoutEvidence() {
+        for (String path :
+                List.of("deposits", "claims", "fundings", "checkpoints", "approvals", "announcements", "aborts")) {
+            assertThatThrownBy(() -> sendRequest(TRADER, "POST", path, Map.of()))
+                    .hasMessageContaining("not confirmed");
+        }
+        assertThat(confirmation.findAlarm().orElseThrow()).contains("--confirm-journal");
+
+        RegistryFixture.assertRefused(
+                RefusalCode.UNAUTHORIZED, () -> sendRequest(createOperator(1, 0), "POST", "confirmations", Map.of()));
+        confirmByAdministrator();
+        assertThat(claimWithdrawal()).isEqualTo(100);
+        assertThat(confirmation.findAlarm()).isEmpty();
+    }
+
+    @Test
+    void countsNeitherAnEmptyDiskNorAnotherPartyTowardsTheMajority() {
+        presentReceipt(1, 0, receipt);
+        presentReceipt(1, 0, receipt);
+        presentReceipt(2, 1, receipt);
+        sendRequest(TRADER, "POST", "receipts", receipt);
+        pollDeposits(1, 1);
+        assertThat(presentReceipt(1, 1, JournalReceipt.NONE)).isEqualTo(JournalReceipt.NONE);
+        assertClaimRefused("not confirmed");
+
+        assertThat(presentReceipt(1, 2, JournalReceipt.NONE)).isEqualTo(receipt);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @Test
+    void movesNoMoneyUntilTheJournalCoversTheLeadersDeposits() {
+        presentReceipt(1, 0, receipt);
+        presentReceipt(1, 1, receipt);
+        sendRequest(createOperator(1, 0), "POST", "checkpoints", RegistryFixture.createSubmission(1, 2));
+        assertClaimRefused("no active leader");
+
+        pollDeposits(1, 3);
+        assertClaimRefused("depositCursor=3");
+        assertThatThrownBy(this::confirmByAdministrator).hasMessageContaining("depositCursor=3");
+
+        assertThatThrownBy(() -> registry.acceptLoss(3, RegistryFixture.DEPOSITED_TOTAL))
+                .hasMessageContaining("do not continue");
+        assertThat(registry.acceptLoss(3, RegistryFixture.DEPOSITED_TOTAL + 7).getFirst())
+                .startsWith("NOT restored deposit_numbers=2..3 total=0.000007");
+        assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @Test
+    void acceptsOperatorsOfAReleaseWithoutReceipts() {
+        pollDeposits(1, 1);
+        for (int round = 0; round < 3; round++) {
+            pollClusters(0);
+            pollClusters(1);
+            presentReceipt(1, 1, JournalReceipt.NONE);
+        }
+        assertClaimRefused("no receipt from [operator-1-1, operator-1-2]");
+
+        pollClusters(2);
+        pollClusters(2);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @Test
+    void acceptsThePendingClusterOnceItIsActive() {
+        var announcement = RegistryFixture.createAnnouncement(1, 3, 5);
+        RegistryFixture.createApprovals(announcement, 1, 0, 1).forEach(registry::postApproval);
+        registry.postAnnouncement(announcement);
+        presentReceipt(3, 0, receipt);
+        presentReceipt(3, 1, receipt);
+        assertClaimRefused("not confirmed");
+
+        pollDeposits(3, 1);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-registry-01", message = "the second payment")
+    void paysNoClaimAgainThatNoReceiptCovers() {
+        confirmByOperators(receipt);
+        assertThat(claimWithdrawal()).isEqualTo(100);
+        restartAt(receipt);
+        confirmByOperators(receipt);
+
+        assertThat(claimWithdrawal()).as("the second payment").isZero();
+    }
+
+    private void startRegistry() {
+        registry = new SqliteRegistry(new MirroredJournal(copies.getFirst(), copies.getLast()), GENESIS);
+        registry.catchUp();
+        confirmation = new JournalConfirmation(
+                registry, GENESIS.walletMasterSecret(), () -> nowNs += TimeUnit.HOURS.toNanos(1));
+        confirmation.markStarted();
+        routes = new ConfirmingRoutes(registry, confirmation);
+    }
+
+    private void restartAt(JournalReceipt lastReceipt) {
+        registry.close();
+        copies.forEach(copy -> copy.truncateEntries(lastReceipt.entryCount()));
+        startRegistry();
+    }
+
+    private void confirmByOperators(JournalReceipt presented) {
+        presentReceipt(1, 0, presented);
+        presentReceipt(1, 2, presented);
+        pollDeposits(1, 1);
+    }
+
+    private void confirmByAdministrator() {
+        sendRequest(REGISTRY, "POST", "confirmations", Map.of());
+    }
+
+    private JournalReceipt presentReceipt(int generation, int operatorId, JournalReceipt presented) {
+        return (JournalReceipt) sendRequest(createOperator(generation, operatorId), "POST", "receipts", presented);
+    }
+
+    private void pollDeposits(int generation, long cursor) {
+        sendRequest(createOperator(generation, 0), "GET", "deposits?after=" + cursor, Map.of());
+    }
+
+    private void pollClusters(int operatorId) {
+        sendRequest(createOperator(1, operatorId), "GET", "clusters", Map.of());
+    }
+
+    private long claimWithdrawal() {
+        return ((ClaimReceipt) sendRequest(TRADER, "POST", "claims", proof)).paidAmount();
+    }
+
+    private void assertClaimRefused(String expectedCause) {
+        assertThatThrownBy(this::claimWithdrawal)
+                .isInstanceOf(RegistryUnavailableException.class)
+                .hasMessageContaining(expectedCause);
+    }
+
+    private Object sendRequest(Object source, String method, String path, Object body) {
+        return routes.handleRequest(
+                source,
+                method,
+                URI.create("/v1/" + path),
+                new ByteArrayInputStream(RegistryJson.MAPPER.writeValueAsBytes(body)));
+    }
+
+    private static X500Principal createOperator(int generation, int operatorId) {
+        return new X500Principal("CN=operator-" + generation + "-" + operatorId);
+    }
+}
