@@ -1,12 +1,15 @@
 package com.lucerna.exchange.operator.replay;
 
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,8 +63,13 @@ public final class RestoreCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        Optional<ReplaySource> archive =
-                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
+        CheckpointCertificate certificate;
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            RegistryComparison.presentReceipts(deployment, registry);
+            certificate = registry.findLatestCheckpoint().orElse(null);
+        }
+        Optional<ReplaySource> archive = openArchive(
+                deployment, certificate == null ? 0 : certificate.checkpoint().epoch());
         if (archive.isEmpty()) {
             return restoreFiles(deployment, DataLocation.resolveSource(deployment, source), out);
         }
@@ -71,15 +79,27 @@ public final class RestoreCommand extends OfflineCommand {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write to directory=" + deployment.directory(), e);
         }
-        try (ReplaySource entries = archive.get();
-                HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+        try (ReplaySource entries = archive.get()) {
             reportDamage(entries, out);
-            DataLocation backup = BackupBuilder.buildBackup(
-                    entries, registry.findLatestCheckpoint().orElse(null), directory, loadLogSettings(deployment));
+            DataLocation backup =
+                    BackupBuilder.buildBackup(entries, certificate, directory, loadLogSettings(deployment));
             return restoreFiles(deployment, backup, out);
         } finally {
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
         }
+    }
+
+    /** The restored snapshot is that of {@code registeredEpoch}, so the replay must not start after it. */
+    private Optional<ReplaySource> openArchive(Deployment deployment, long registeredEpoch) {
+        Optional<ReplaySource> newest =
+                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
+        if (newest.flatMap(ReplaySource::findStartCheckpoint)
+                .filter(start -> start.epoch() > registeredEpoch)
+                .isEmpty()) {
+            return newest;
+        }
+        newest.orElseThrow().close();
+        return ReplaySource.openProvidedSource(deployment, source, null);
     }
 
     private int restoreFiles(Deployment deployment, DataLocation location, PrintWriter out) {
@@ -131,7 +151,9 @@ public final class RestoreCommand extends OfflineCommand {
             if (report.mismatch() != null) {
                 throw new UserInputException(report.mismatch());
             }
-            long latestEpoch = registry.getStatus().latestEpoch();
+            RegistryStatus status = registry.getStatus();
+            RegistryComparison.checkDeposits(location.name(), report, status);
+            long latestEpoch = status.latestEpoch();
             if (report.state().getEpoch() <= latestEpoch) {
                 throw createOutdatedSourceError(location.name(), report.state(), latestEpoch);
             }
@@ -187,7 +209,9 @@ public final class RestoreCommand extends OfflineCommand {
         Runnable releaseLock = volume.acquireLock();
         try {
             Files.createDirectory(directory.resolve(archiveName));
-            volume.listNames().forEach(name -> volume.rename(name, archiveName + "/" + name));
+            volume.listNames().stream()
+                    .filter(name -> !name.startsWith(ReceiptFile.NAME_PREFIX))
+                    .forEach(name -> volume.rename(name, archiveName + "/" + name));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot archive directory=" + directory, e);
         } finally {

@@ -3,16 +3,20 @@ package com.lucerna.exchange.system.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.MemberSignature;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.MirrorConfig;
 import com.lucerna.exchange.faults.DivergentOperator;
 import com.lucerna.exchange.faults.ProcessFaults;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.system.cluster.TestExchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -134,5 +138,65 @@ class SnapshotRecoveryTest {
         trading.buyer = trading.exchange.connectClient(buyerId);
         trading.seller = trading.exchange.connectClient(sellerId);
         trading.tradeUntilRegistered();
+    }
+
+    @Test
+    void restoreRefusesAnOldRegistryWithAndWithoutReceipts() throws IOException {
+        trading.startTrading();
+        int accountId = trading.buyer.getAccount().accountId();
+        Path registryBackup = directory.resolve("registry-backup.db");
+        trading.runCommand("wallet", "--account", accountId, "--fund", "10").expectSuccess();
+        trading.runCommand("registry", "--backup-to", registryBackup).expectSuccess();
+        depositAndWait(accountId);
+        trading.tradeUntilRegistered();
+        Node survivor = trading.cluster.waitForLeader();
+        Path dataDirectory = trading.exchange.getDeployment().getDataDirectory(survivor.getName());
+        trading.closeTraders();
+        trading.cluster.close();
+        trading.exchange.listFollowers(survivor).forEach(new ProcessFaults(trading.cluster)::wipeDisk);
+        for (String nodeName : List.of(Deployment.REGISTRY_NAME, MirrorConfig.NODE_NAME)) {
+            Path file = trading.exchange
+                    .getDeployment()
+                    .getDataDirectory(nodeName)
+                    .resolve(SqliteRegistry.DATABASE_FILE_NAME);
+            Files.copy(registryBackup, file, StandardCopyOption.REPLACE_EXISTING);
+            Files.deleteIfExists(file.resolveSibling(file.getFileName() + "-journal"));
+        }
+        trading.cluster.startNode(Node.REGISTRY);
+        trading.cluster.waitUntilReady(List.of(Node.REGISTRY));
+
+        Path receiptFile = dataDirectory.resolve("registry-receipt.json");
+        Path movedReceiptFile = Files.move(receiptFile, directory.resolve("receipt.json"));
+        assertThat(trading.runCommand("restore", survivor.getName(), "--accept-loss")
+                        .expectFailure())
+                .contains("--accept-loss --deposit-cursor");
+        Files.move(movedReceiptFile, receiptFile);
+        assertThat(trading.runCommand("restore", survivor.getName(), "--accept-loss")
+                        .expectFailure())
+                .contains("lack confirmed entries");
+
+        Path lostReceiptFile = trading.exchange
+                .getDeployment()
+                .getDataDirectory(Deployment.REGISTRY_NAME)
+                .resolve("lost-receipt.json");
+        Waits.waitUntil(
+                "the registry has saved the receipt", TestExchange.TIMEOUT, () -> Files.exists(lostReceiptFile));
+        assertThat(trading.runCommand("registry", "--accept-loss").expectSuccess())
+                .contains("restored deposit_number");
+        trading.cluster.waitUntilReady(List.of(Node.REGISTRY));
+        trading.runCommand("restore", survivor.getName(), "--accept-loss").expectSuccess();
+        assertThat(receiptFile).exists();
+        trading.exchange.waitUntilRecovered();
+        trading.buyer = trading.exchange.connectClient(accountId);
+        depositAndWait(accountId);
+    }
+
+    private void depositAndWait(int accountId) {
+        long expectedCash = trading.buyer.getAccount().cash() + 1_000_000;
+        trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectSuccess();
+        Waits.waitUntil(
+                "the deposit is credited",
+                TestExchange.TIMEOUT,
+                () -> trading.buyer.getAccount().cash() == expectedCash);
     }
 }
