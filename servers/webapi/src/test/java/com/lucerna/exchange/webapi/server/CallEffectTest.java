@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -133,6 +134,43 @@ class CallEffectTest {
                         .get("leverage")
                         .asInt())
                 .isEqualTo(10);
+    }
+
+    @Test
+    void reportsNoSuccessForTheIdOfAnOrderThatTheAccountCancelled() throws IOException {
+        sendCall("POST", "v1/order", ORDER + "a");
+        assertThat(sendCall("POST", "v1/order", ORDER + "a")
+                        .body()
+                        .get("orderId")
+                        .asLong())
+                .isEqualTo(1);
+        sendCall("DELETE", "v1/order", "symbol=M1&orderId=1");
+
+        assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode())
+                .isEqualTo(ApiException.DUPLICATE_CLIENT_ORDER_ID);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb05", message = "a second order is placed or refused")
+    void reportsNoSuccessForASecondOrderWithTheIdAndTermsOfTheFirst() throws IOException {
+        sendCall("POST", "v1/order", ORDER + "a");
+
+        int status = sendCall("POST", "v1/order", ORDER + "a").status();
+
+        assertThat(status != 200 || orders.effects.size() == 2)
+                .as("a second order is placed or refused")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
+    void checksTheMarketOfAnyOrderForAKeyThatMayNotRead() throws IOException {
+        fixture.shard.hasReadScope = false;
+        orders.addOrder(1, "elsewhere", 5, 0);
+
+        sendCall("DELETE", "v1/order", "symbol=M2&orderId=1");
+
+        assertThat(orders.effects).as("effects on the order of another market").isEmpty();
     }
 
     private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {
