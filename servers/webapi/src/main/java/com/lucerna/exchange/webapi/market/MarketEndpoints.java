@@ -1,7 +1,10 @@
 package com.lucerna.exchange.webapi.market;
 
+import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
+import com.lucerna.exchange.webapi.order.OrderResults;
+import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochClock;
@@ -14,6 +17,7 @@ public final class MarketEndpoints {
     private final MarketCatalog catalog;
     private final ExchangeInfo info;
     private final EpochClock clock;
+    private final SharedRead<JsonNode> bookTickersRead = new SharedRead<>(this::readBookTickers);
 
     public MarketEndpoints(PublicData data, ExchangeInfo info, EpochClock clock) {
         this.data = data;
@@ -46,29 +50,34 @@ public final class MarketEndpoints {
     }
 
     public CompletableFuture<JsonNode> getBookTicker(Parameters parameters) {
+        if (!parameters.has("symbol")) {
+            return bookTickersRead.readValue();
+        }
         return catalog.resolveMarket(parameters.getText("symbol"))
                 .thenCompose(market -> data.getStreams()
                         .getStream(market.getId())
                         .readDepth()
-                        .thenApply(depth -> Json.createObject()
-                                .put("symbol", market.getSymbol())
-                                .put(
-                                        "bidPrice",
-                                        market.formatPrice(MarketStream.getBest(depth.bids())
-                                                .priceTicks()))
-                                .put(
-                                        "bidQty",
-                                        market.formatQuantity(MarketStream.getBest(depth.bids())
-                                                .lots()))
-                                .put(
-                                        "askPrice",
-                                        market.formatPrice(MarketStream.getBest(depth.asks())
-                                                .priceTicks()))
-                                .put(
-                                        "askQty",
-                                        market.formatQuantity(MarketStream.getBest(depth.asks())
-                                                .lots()))
-                                .put("time", clock.time())));
+                        .thenApply(depth -> formatBookTicker(market, depth)));
+    }
+
+    private CompletableFuture<JsonNode> readBookTickers() {
+        return catalog.readMarkets()
+                .thenCompose(markets -> OrderResults.collectAll(markets.stream()
+                        .map(market -> data.getSession()
+                                .readDepth(market.getId(), 1)
+                                .thenApply(depth -> formatBookTicker(market, depth)))
+                        .toList()))
+                .thenApply(tickers -> Json.createArray(tickers.stream()));
+    }
+
+    private JsonNode formatBookTicker(Market market, Depth depth) {
+        Depth.Level bid = MarketStream.getBest(depth.bids());
+        Depth.Level ask = MarketStream.getBest(depth.asks());
+        return startReply(market)
+                .put("bidPrice", market.formatPrice(bid.priceTicks()))
+                .put("bidQty", market.formatQuantity(bid.lots()))
+                .put("askPrice", market.formatPrice(ask.priceTicks()))
+                .put("askQty", market.formatQuantity(ask.lots()));
     }
 
     public CompletableFuture<JsonNode> getTickers(Parameters parameters) {

@@ -12,8 +12,11 @@ import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads a new order from the parameters of a call, as an {@link OrderState} without an id or a status. */
 final class OrderParser {
@@ -26,25 +29,28 @@ final class OrderParser {
             this(
                     clientIdName,
                     triggerPriceName,
-                    Set.of(
-                            clientIdName,
-                            triggerPriceName,
-                            "algoType",
-                            "symbol",
-                            "side",
-                            "positionSide",
-                            "type",
-                            "timeInForce",
-                            "quantity",
-                            "price",
-                            "reduceOnly",
-                            "newOrderRespType",
-                            "goodTillDate",
-                            "selfTradePreventionMode",
-                            "workingType",
-                            "closePosition",
-                            "priceProtect",
-                            "priceMatch"));
+                    Stream.concat(
+                                    CcxtParameters.NAMES.stream(),
+                                    Stream.of(
+                                            clientIdName,
+                                            triggerPriceName,
+                                            "algoType",
+                                            "symbol",
+                                            "side",
+                                            "positionSide",
+                                            "type",
+                                            "timeInForce",
+                                            "quantity",
+                                            "price",
+                                            "reduceOnly",
+                                            "newOrderRespType",
+                                            "goodTillDate",
+                                            "selfTradePreventionMode",
+                                            "workingType",
+                                            "closePosition",
+                                            "priceProtect",
+                                            "priceMatch"))
+                            .collect(Collectors.toUnmodifiableSet()));
         }
     }
 
@@ -79,11 +85,16 @@ final class OrderParser {
             "priceMatch",
             "NONE");
 
+    /** PO is CCXT's name. */
+    private static final Set<String> POST_ONLY_NAMES = Set.of("GTX", "PO");
+
     private static final Map<String, Side> SIDES = Map.of("BUY", Side.BUY, "SELL", Side.SELL);
     private static final Map<String, TimeInForce> TIMES_IN_FORCE = Map.of(
             "GTC",
             TimeInForce.GTC,
             "GTX",
+            TimeInForce.GTC,
+            "PO",
             TimeInForce.GTC,
             "IOC",
             TimeInForce.IOC,
@@ -118,13 +129,13 @@ final class OrderParser {
         checkUsed(parameters, dialect.triggerPriceName(), type.hasTrigger());
         checkUsed(parameters, "price", !type.isMarket());
         checkUsed(parameters, "goodTillDate", timeInForce == TimeInForce.GTD);
-        return new OrderState(
+        var order = new OrderState(
                 0,
                 clientOrderId,
                 market.getId(),
                 side,
                 timeInForce,
-                parameters.getText("timeInForce", "").equalsIgnoreCase("GTX"),
+                POST_ONLY_NAMES.contains(parameters.getText("timeInForce", "").toUpperCase(Locale.ROOT)),
                 parameters.getFlag("reduceOnly"),
                 type.isMarket(),
                 OrderStatus.NONE,
@@ -144,6 +155,8 @@ final class OrderParser {
                 parameters.getChoice("selfTradePreventionMode", "EXPIRE_MAKER", SELF_TRADE_MODES),
                 type.hasTrigger() ? OrderFormat.selectTriggerKind(side, type.isTakeProfit()) : TriggerKind.NONE,
                 false);
+        CcxtParameters.checkTranslations(parameters, dialect, market, order);
+        return order;
     }
 
     /** Refuses a limit that this kind of order would not observe. */

@@ -21,7 +21,6 @@ import java.net.InetSocketAddress;
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot usefully fail.
 public final class WebServer implements AutoCloseable {
     static final int MAX_REQUEST_BYTES = 64 << 10;
-    private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
 
     private static final int IDLE_TIMEOUT_S = 60;
 
@@ -66,8 +65,7 @@ public final class WebServer implements AutoCloseable {
                         // PendingCalls bounds the pipelined requests. At its own limit the codec would drop their
                         // responses.
                         new HttpServerCodec(
-                                new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES),
-                                Integer.MAX_VALUE),
+                                new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_BYTES), Integer.MAX_VALUE),
                         new HttpServerKeepAliveHandler(),
                         new HistoryHeaderWriter(caller.getHistoryId()),
                         new RequestAggregator(restHandler),
