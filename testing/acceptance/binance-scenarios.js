@@ -190,6 +190,25 @@ test("gives one key 16 user data streams", async () => {
   connections.forEach(({ socket }) => socket.close());
 });
 
+test("ends a deleted listen key at every gateway", async () => {
+  const { listenKey } = await taker.callRest("startUserDataStream");
+  const stream = openSocket(`/ws/${listenKey}`);
+  await stream.opened;
+  await takerElsewhere.callRest("keepaliveUserDataStream");
+  await takerElsewhere.callRest("closeUserDataStream");
+  assert.match(await stream.closeReason, /deleted/);
+  await assert.rejects(taker.callRest("keepaliveUserDataStream"), { code: -1125 });
+  assert.notEqual((await taker.callRest("startUserDataStream")).listenKey, listenKey);
+  assert.match(await openSocket(`/ws/${listenKey}`).closeReason, /does not exist/);
+});
+
+test("places a batch of 100 orders whose client order ids are null", async () => {
+  const order = { symbol, side: "BUY", type: "LIMIT", timeInForce: "IOC", quantity: "0.001", price: "96" };
+  const batchOrders = Array(100).fill({ ...order, newClientOrderId: null });
+  const replies = await taker.callRest("placeMultipleOrders", { batchOrders });
+  assert.equal(new Set(replies.map(({ orderId }) => orderId)).size, 100);
+});
+
 test("tells a retry from another order under the same client order id (P2)", async () => {
   const reduce = (quantity, newClientOrderId) =>
     placeMarket(taker, "SELL", quantity, { reduceOnly: "true", newClientOrderId });

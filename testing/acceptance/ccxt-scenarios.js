@@ -134,6 +134,16 @@ test("enters orders over WebSocket", async () => {
   assert.equal((await maker.cancelOrderWs(order.id, SYMBOL)).status, "canceled");
 });
 
+test("takes CCXT's own order parameters over WebSocket, and lists all best prices", async () => {
+  const options = { clientOrderId: "unified", postOnly: true, marginMode: "cross" };
+  const order = await maker.createOrderWs(SYMBOL, "limit", "buy", 1, 96, options);
+  assert.deepEqual([order.clientOrderId, order.postOnly], ["unified", true]);
+  const stop = await maker.createOrderWs(SYMBOL, "market", "sell", 1, undefined, { stopLossPrice: 90 });
+  assert.equal(stop.triggerPrice, 90);
+  assert.equal((await maker.fetchBidsAsks())[SYMBOL].bid, 96);
+  await maker.cancelAllOrders(SYMBOL);
+});
+
 test("runs the start-up calls of a bot, and places and cancels a stop", async () => {
   await assert.rejects(taker.setLeverage(5, SYMBOL), hasCode(-4028));
   await taker.setLeverage((await taker.fetchLeverage(SYMBOL)).longLeverage, SYMBOL);

@@ -73,13 +73,17 @@ public final class WebApiExtension implements GatewayExtension {
         var publicData = new SessionExecutor<>(
                 addLoops(EventLoops.createLoops("web-public", 1)).next(),
                 networkFactory,
-                group -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
-        var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, group -> {
+                (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
+        var accounts = new SessionExecutor<>(connectionLoops.next(), networkFactory, (group, network) -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(
                     catalog,
                     key -> new WebAccount(
-                            group, optionsFactory.apply(key), new UserStream(catalog, settings.quoteAsset(), clock)),
+                            group,
+                            network,
+                            optionsFactory.apply(key),
+                            new UserStream(catalog, settings.quoteAsset(), clock),
+                            clock),
                     // A step of the wall clock must not make sessions idle.
                     () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                     settings.maxSessions());

@@ -47,8 +47,10 @@ final class Authenticator {
     }
 
     /** Listen keys derive from the API key, so they work at every gateway and outlast a restart, but not a restore. */
-    ApiKey authenticateListener(String listenKey, long historyId) {
-        return findKey(listenKey, key -> key.computeListenKey(historyId))
+    ListenKey authenticateListener(String listenKey, long historyId) {
+        int generation = ListenKey.parseGeneration(listenKey);
+        return findKey(listenKey, key -> new ListenKey(key, generation).computeToken(historyId))
+                .map(key -> new ListenKey(key, generation))
                 .orElseThrow(() -> new ApiException(ApiException.BAD_LISTEN_KEY, "This listenKey does not exist."));
     }
 

@@ -30,6 +30,7 @@ public final class Caller {
     private final Authenticator authenticator;
     private final InputGate input;
     private final Map<Integer, CallSequencer> sequencersByKeyId = new HashMap<>();
+    private final CallSequencer listenKeySequencer = new CallSequencer();
     private Object source;
     private boolean hasKey;
 
@@ -59,6 +60,10 @@ public final class Caller {
         return sequencersByKeyId.computeIfAbsent(key.keyId(), _ -> new CallSequencer());
     }
 
+    public CallSequencer getListenKeySequencer() {
+        return listenKeySequencer;
+    }
+
     public long getHistoryId() {
         return policy.historyId();
     }
@@ -71,11 +76,12 @@ public final class Caller {
         return attachKey(authenticator.authenticateCall(call, isSigned));
     }
 
-    public ApiKey authenticateListener(String listenKey) {
-        return attachKey(authenticator.authenticateListener(listenKey, getHistoryId()));
+    /** Checks that the token is authentic. It may have expired, so the connection does not count under its key yet. */
+    public ListenKey authenticateListener(String token) {
+        return authenticator.authenticateListener(token, getHistoryId());
     }
 
-    private ApiKey attachKey(ApiKey key) {
+    public ApiKey attachKey(ApiKey key) {
         if (!hasKey) {
             hasKey = true;
             source = key.keyId();

@@ -1,9 +1,8 @@
 package com.lucerna.exchange.webapi.server;
 
-import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.access.Caller;
+import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.UserSubscribers;
-import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Subscriber;
@@ -96,13 +95,18 @@ final class ConnectionStreams {
     }
 
     private CompletableFuture<Void> startUserStream(String listenKey, NamedStream stream) {
-        ApiKey key = caller.authenticateListener(listenKey);
+        ListenKey key = caller.authenticateListener(listenKey);
         return api.getAccounts()
-                .submitTask(sessions -> sessions.startCall(key, "", WebAccount::waitForStream)
-                        .thenAccept(userStream -> {
-                            stream.userSubscribers = userStream.getSubscribers();
-                            userStream.getSubscribers().addSubscriber(stream);
-                        }));
+                .submitTask(sessions -> sessions.startCall(
+                        key.apiKey(),
+                        "",
+                        account -> account.waitForStream()
+                                .thenCompose(userStream -> account.listenKeyLease.runIfValid(key.generation(), () -> {
+                                    stream.userSubscribers = userStream.getSubscribers();
+                                    userStream.getSubscribers().addSubscriber(stream);
+                                }))))
+                .thenRunAsync(
+                        () -> caller.attachKey(key.apiKey()), output.channel().eventLoop());
     }
 
     void removeStreams(List<String> names) {

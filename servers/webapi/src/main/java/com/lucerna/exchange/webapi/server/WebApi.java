@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.webapi.access.Caller;
+import com.lucerna.exchange.webapi.access.ListenKey;
 import com.lucerna.exchange.webapi.account.AccountSessions;
 import com.lucerna.exchange.webapi.account.BalanceEndpoints;
 import com.lucerna.exchange.webapi.account.ConfigurationEndpoints;
@@ -94,12 +95,19 @@ public final class WebApi {
                 .getRoutes()
                 .forEach((route, endpoint) -> addPublic(route, HISTORY_WEIGHT, endpoint));
 
-        addUnsigned("POST /fapi/v1/listenKey", WebApi::getListenKey);
-        addUnsigned("PUT /fapi/v1/listenKey", WebApi::getListenKey);
-        addUnsigned("DELETE /fapi/v1/listenKey", (account, _) -> {
-            account.stream.getSubscribers().closeAll("the stream was closed by request");
-            return completedFuture(Json.createObject());
-        });
+        addUnsigned(
+                "POST /fapi/v1/listenKey",
+                (account, formatter) -> account.waitForStream()
+                        .thenCompose(_ -> account.listenKeyLease.createKey())
+                        .thenApply(formatter));
+        addUnsigned(
+                "PUT /fapi/v1/listenKey",
+                (account, formatter) -> account.waitForStream()
+                        .thenCompose(_ -> account.listenKeyLease.renewKey())
+                        .thenApply(formatter));
+        addUnsigned(
+                "DELETE /fapi/v1/listenKey",
+                (account, _) -> account.listenKeyLease.deleteKey().thenApply(_ -> Json.createObject()));
     }
 
     private void addAlgoOrderRoutes(AlgoOrderEndpoints orders) {
@@ -180,20 +188,25 @@ public final class WebApi {
         });
     }
 
-    private void addUnsigned(String route, BiFunction<WebAccount, String, CompletableFuture<JsonNode>> endpoint) {
+    /** The endpoint gets the function that formats the listen key of a generation. These calls run one at a time, and hold up no order. */
+    private void addUnsigned(
+            String route, BiFunction<WebAccount, Function<Integer, JsonNode>, CompletableFuture<JsonNode>> endpoint) {
         routes.put(route, (call, caller) -> {
             ApiKey key = caller.authenticateCall(call, /* isSigned= */ false);
-            return callPrivate(sessions -> sessions.startCall(
-                    key, "", account -> endpoint.apply(account, key.computeListenKey(caller.getHistoryId()))));
+            CallSequencer sequencer = caller.getListenKeySequencer();
+            Function<Integer, JsonNode> formatter = generation -> Json.createObject()
+                    .put("listenKey", new ListenKey(key, generation).computeToken(caller.getHistoryId()));
+            return callPrivate(sessions -> sessions.startCommand(
+                    key,
+                    sequencer,
+                    "",
+                    (account, ticket) ->
+                            ticket.waitForEarlierResults().thenCompose(_ -> endpoint.apply(account, formatter))));
         });
     }
 
     private CompletableFuture<byte[]> callPrivate(Function<AccountSessions, CompletableFuture<JsonNode>> call) {
         return accounts.submitTask(sessions -> call.apply(sessions).thenApply(Json::toBytes));
-    }
-
-    private static CompletableFuture<JsonNode> getListenKey(WebAccount account, String listenKey) {
-        return account.waitForStream().thenApply(_ -> Json.createObject().put("listenKey", listenKey));
     }
 
     /** Returns the JSON of the reply. Call it on the connection's thread. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.concurrent.SystemEpochClock;
@@ -35,14 +36,13 @@ public final class SessionExecutor<S> implements AutoCloseable {
 
     /** {@code networkFactory} gets the action that wakes this executor. */
     public SessionExecutor(
-            EventLoop loop, Function<Runnable, Network> networkFactory, Function<SessionGroup, S> stateFactory) {
+            EventLoop loop,
+            Function<Runnable, Network> networkFactory,
+            BiFunction<SessionGroup, Network, S> stateFactory) {
         this.loop = loop;
-        group = new SessionGroup(
-                networkFactory.apply(this::schedulePoll),
-                SystemNanoClock.INSTANCE,
-                SystemEpochClock.INSTANCE,
-                new SplittableRandom());
-        state = stateFactory.apply(group);
+        Network network = networkFactory.apply(this::schedulePoll);
+        group = new SessionGroup(network, SystemNanoClock.INSTANCE, SystemEpochClock.INSTANCE, new SplittableRandom());
+        state = stateFactory.apply(group, network);
         // Wake-ups are ignored until the first poll, so no other thread sees this object before it is complete.
         loop.scheduleWithFixedDelay(pollTask, 0, TIMER_RESOLUTION_MS, TimeUnit.MILLISECONDS);
     }

@@ -68,6 +68,9 @@ final class ScriptedShard implements LinkListener {
     /** The feeds whose next subscription is rejected. */
     final Set<FeedKind> rejectedFeeds = ConcurrentHashMap.newKeySet();
 
+    /** The connection number of the last accepted login of each slot but 0. */
+    final Map<Integer, Long> connectionNumbersBySlot = new ConcurrentHashMap<>();
+
     final ScriptedOrders orders = new ScriptedOrders();
     volatile boolean isCutOff;
 
@@ -166,13 +169,18 @@ final class ScriptedShard implements LinkListener {
     }
 
     private void handleLogin(Link link, LoginDecoder login) {
+        long lastNumber = connectionNumbersBySlot.getOrDefault(login.slot(), 0L);
+        boolean isStale = login.connectionNumber() <= lastNumber;
+        if (login.slot() != 0 && !isStale) {
+            connectionNumbersBySlot.put(login.slot(), login.connectionNumber());
+        }
         send(
                 link,
                 writer.begin(new LoginReplyEncoder())
-                        .status(LoginStatus.ACCEPTED)
+                        .status(isStale ? LoginStatus.STALE_CONNECTION : LoginStatus.ACCEPTED)
                         .accountId(2)
                         .windowSize(16_384)
-                        .connectionNumber(login.connectionNumber())
+                        .connectionNumber(Math.max(lastNumber, login.connectionNumber()))
                         .lastSequence(0)
                         .timeMs(0));
     }

@@ -77,15 +77,17 @@ final class WebFixture implements AutoCloseable {
         var publicData = new SessionExecutor<>(
                 loops.next(),
                 network::createClientNetwork,
-                group -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
-        var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, group -> {
+                (group, _) -> new PublicData(group, observerOptions, settings.maxStreams(), clock));
+        var accounts = new SessionExecutor<>(loops.next(), network::createClientNetwork, (group, clientNetwork) -> {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(
                     catalog,
                     key -> new WebAccount(
                             group,
+                            clientNetwork,
                             SessionOptions.createDefault(List.of(address), key),
-                            new UserStream(catalog, "USDT", clock)),
+                            new UserStream(catalog, "USDT", clock),
+                            clock),
                     clock,
                     1);
         });

@@ -1,0 +1,89 @@
+package com.lucerna.exchange.webapi.server;
+
+import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The documented calls, in the forms in which CCXT and Binance's SDK send them. */
+class ClientCompatibilityTest {
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private TestConnection connection;
+
+    @BeforeEach
+    void connect() throws Exception {
+        connection = fixture.connectTrader();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "clientOrderId=a, 200",
+        "clientOrderId=b, 400",
+        "postOnly=true&timeInForce=GTX, 200",
+        "timeInForce=PO, 200",
+        "postOnly=false, 200",
+        "postOnly=true, 400",
+        "marginMode=cross&hedged=false, 200",
+        "marginMode=isolated, 400",
+        "hedged=true, 400",
+        "selfTradePrevention=expire_both&selfTradePreventionMode=EXPIRE_BOTH, 200",
+        "selfTradePrevention=expire_both, 400",
+        "stopLossPrice=9, 400"
+    })
+    void acceptsAParameterOfCcxtOnlyBesideItsTranslation(String parameters, int status) throws IOException {
+        assertThat(sendCall("POST", "v1/order", ORDER + "a&" + parameters).status())
+                .isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stopLossPrice=9.4, 200", "stopPrice=9, 200", "stopLossPrice=8, 400", "takeProfitPrice=9, 400"})
+    void acceptsATriggerPriceOfCcxtOnlyBesideItsTranslation(String parameter, int status) throws IOException {
+        String stop = "symbol=M1&side=BUY&type=STOP_MARKET&quantity=1&triggerPrice=9&";
+
+        assertThat(sendCall("POST", "v1/algoOrder", stop + parameter).status()).isEqualTo(status);
+    }
+
+    @Test
+    void acceptsAFullBatchInTheQueryString() throws IOException {
+        String batch = IntStream.range(0, 100).mapToObj("""
+                {"symbol":"M1","side":"BUY","type":"LIMIT","timeInForce":"GTC","quantity":"1","price":"5","newClientOrderId":"%036d"}"""::formatted).collect(Collectors.joining(",", "[", "]"));
+
+        assertThat(sendCall("POST", "v1/batchOrders", "batchOrders=" + URLEncoder.encode(batch, UTF_8))
+                        .body()
+                        .findValues("orderId"))
+                .hasSize(100);
+    }
+
+    @Test
+    void listsTheBestPricesOfAllMarkets() throws IOException {
+        assertThat(sendCall("GET", "v1/ticker/bookTicker", "").body().findValuesAsString("bidPrice"))
+                .containsExactly("1", "2");
+    }
+
+    /** A gateway applies an account's rate limit at each accepted login. */
+    @Test
+    @Timeout(60)
+    void repeatsALoginWhileTheKeyHasASession() throws InterruptedException {
+        while (fixture.shard.connectionNumbersBySlot.isEmpty()) {
+            Thread.sleep(100);
+        }
+
+        assertThat(fixture.shard.connectionNumbersBySlot.values()).containsExactly(fixture.nowMs * 1_000);
+    }
+
+    private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {
+        return connection.call(fixture.signRequest(method, path, parameters));
+    }
+}

@@ -1,0 +1,88 @@
+package com.lucerna.exchange.webapi.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.webapi.call.ApiException;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A listen key ends with {@code DELETE}, or an hour after its last renewal, at every gateway. */
+class ListenKeyTest {
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private TestConnection connection;
+
+    @BeforeEach
+    void connect() throws Exception {
+        connection = fixture.connectTrader();
+    }
+
+    @Test
+    void expiresAnHourAfterItsLastRenewal() throws Exception {
+        String listenKey = createListenKey();
+        advanceMinutes(59);
+        assertThat(sendCall("PUT").status()).isEqualTo(200);
+        advanceMinutes(59);
+        TestConnection socket = fixture.connect().upgrade("/ws/" + listenKey);
+        assertThat(subscribe(fixture, listenKey)).isZero();
+
+        advanceMinutes(2);
+
+        assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+        assertThat(socket.readMessage().get("closeReason").asString()).contains("expired");
+        assertThat(sendCall("PUT").getCode()).isEqualTo(ApiException.BAD_LISTEN_KEY);
+        assertThat(subscribe(fixture, createListenKey())).isZero();
+        assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+    }
+
+    @Test
+    void isDeletedAndReplacedAtEveryGateway() throws Exception {
+        String deleted = createListenKey();
+        assertThat(createListenKey()).isEqualTo(deleted);
+        assertThat(sendCall("DELETE").status()).isEqualTo(200);
+        String replacement = createListenKey();
+
+        try (var other = new WebFixture()) {
+            other.shard.connectionNumbersBySlot.putAll(fixture.shard.connectionNumbersBySlot);
+            other.connectTrader();
+
+            assertThat(subscribe(other, deleted)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+            assertThat(subscribe(other, deleted + "2")).isEqualTo(ApiException.BAD_LISTEN_KEY);
+            assertThat(subscribe(other, replacement)).isZero();
+        }
+    }
+
+    @Test
+    void acceptsTheKeyOfAnEarlierReleaseForAnHour() throws Exception {
+        String listenKey = WebFixture.KEY.computeListenKey(0);
+        assertThat(subscribe(fixture, listenKey)).isZero();
+
+        advanceMinutes(61);
+
+        assertThat(subscribe(fixture, listenKey)).isEqualTo(ApiException.BAD_LISTEN_KEY);
+    }
+
+    private void advanceMinutes(int minutes) {
+        long laterMs = fixture.nowMs + TimeUnit.MINUTES.toMillis(minutes);
+        fixture.nowMs = laterMs;
+    }
+
+    private String createListenKey() throws IOException {
+        return sendCall("POST").body().get("listenKey").asString();
+    }
+
+    private TestConnection.Response sendCall(String method) throws IOException {
+        return connection.call(fixture.signRequest(method, "v1/listenKey", ""));
+    }
+
+    /** Returns the error code, or 0. */
+    private static int subscribe(WebFixture target, String listenKey) throws Exception {
+        TestConnection socket = target.connect().upgrade("/ws");
+        socket.sendMessages("{\"id\":1,\"method\":\"SUBSCRIBE\",\"params\":[\"" + listenKey + "\"]}");
+        return socket.readMessage().at("/error/code").asInt(0);
+    }
+}
