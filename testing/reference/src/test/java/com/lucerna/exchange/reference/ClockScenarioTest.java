@@ -31,6 +31,10 @@ final class ClockScenarioTest extends ScenarioSupport {
                 .isEqualTo(ResultCode.INVALID_EXPIRY);
         assertThat(placeExpiringBid(driver.getTimeMs() + 30_000).code()).isEqualTo(ResultCode.INVALID_EXPIRY);
         assertThat(placeOrder(B, Side.SELL, 1, 100).filledLots()).isZero();
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.MATCH_LIMIT);
+
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(54_000);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.EXPIRED);
     }
 

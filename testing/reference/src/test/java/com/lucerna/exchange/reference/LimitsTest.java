@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -156,7 +157,8 @@ final class LimitsTest extends ScenarioSupport {
     }
 
     @Test
-    void keyHasAtMost256SessionsWhoseTimersFireInSlices() {
+    void keyHasAtMost256SessionsWhoseTimersFireInSlicesUnderRulesVersion3() {
+        executor.setRulesVersion(RulesVersion.V3);
         createAmpleTraders(A);
         driver.takeOutputs();
         driver.executeInputs(IntStream.rangeClosed(1, 256)

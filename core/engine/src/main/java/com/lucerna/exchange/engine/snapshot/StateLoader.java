@@ -128,6 +128,7 @@ public final class StateLoader implements AutoCloseable {
         buffer.checkField(!PositionRecord.hasEncodedState(position), "marketId", marketId);
         state.timers.setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(source));
         PositionRecord.CODEC.copyFields(source, position);
+        state.unconfirmedStep.indexPosition(position);
         for (int side = Sides.BUY; side <= Sides.SELL; side++) {
             if (PositionRecord.getVoidReason(position, side) != 0) {
                 state.openOrders.indexVoidedSide(position, side);

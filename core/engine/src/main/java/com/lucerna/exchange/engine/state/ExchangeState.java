@@ -11,10 +11,10 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** For each open order an expiry, a voided side, and a trigger or a live-order entry; level pages; timers. */
+    /** For each open order an expiry, a voided side, and a trigger or a live-order entry; level pages; timers and their step states. */
     private static final int MAX_TREE_NODE_COUNT = 3 * EngineLimits.MAX_OPEN_ORDERS
             + EngineLimits.MAX_PRICE_LEVELS
-            + EngineLimits.MAX_POSITIONS
+            + 2 * EngineLimits.MAX_POSITIONS
             + EngineLimits.MAX_ID;
 
     private static final long DEFAULT_DISCONNECT_GRACE_MS = 750;
@@ -29,10 +29,12 @@ public final class ExchangeState {
     public final Accounts accounts = new Accounts(store);
     public final KnownOrders knownOrders = new KnownOrders(store, global, () -> hasRules(RulesVersion.V3));
     public final LastOrderEvents lastOrderEvents = new LastOrderEvents(global, knownOrders);
-    public final OpenOrders openOrders = new OpenOrders(store, knownOrders, lastOrderEvents, accounts, treeNodes);
+    public final OpenOrders openOrders =
+            new OpenOrders(store, knownOrders, lastOrderEvents, accounts, treeNodes, global);
     public final Markets markets = new Markets(store, knownOrders.table, treeNodes);
     public final Sessions sessions = new Sessions(store);
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
+    public final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this, treeNodes);
 
     private int rulesVersion;
 
@@ -53,13 +55,16 @@ public final class ExchangeState {
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < this.rulesVersion) {
+            globalTable.prepareWrite(global);
+            if (rulesVersion < RulesVersion.V4) {
+                unconfirmedStep.endStep(/* isUndone= */ false);
+            }
             if (rulesVersion < RulesVersion.V3) {
                 knownOrders.clearLaterFields();
                 timers.shiftDeadlines(getNowMs() - getSteadyMs());
                 markets.shiftPriceTimes(getNowMs() - getSteadyMs());
                 sessions.results.clearTimes();
             }
-            globalTable.prepareWrite(global);
             GlobalRecord.CODEC.clearLaterFields(global, rulesVersion);
             markets.clearLaterFields(rulesVersion);
             if (rulesVersion < RulesVersion.V3) {

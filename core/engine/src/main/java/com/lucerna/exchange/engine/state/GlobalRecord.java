@@ -62,7 +62,17 @@ public final class GlobalRecord {
     static final Field.Int64 LATEST_OFFSET_MS = LAYOUT.addInt64("latestOffsetMs");
     static final Field.Int64 STEADY_OFFSET_MS = LAYOUT.addInt64("steadyOffsetMs");
 
+    /** The steady time of the last login or request, or of the first batch under rules version 4. */
+    static final Field.Int64 LAST_CLIENT_INPUT_TIME_MS = LAYOUT.addInt64("lastClientInputTimeMs");
+    /** Whether the loss of a shard has left no session connected since then. */
+    static final Field.Uint8 ARE_GATEWAYS_LOST = LAYOUT.addUint8("areGatewaysLost");
+    /** The size of the {@link UnconfirmedStep}, or 0. */
+    static final Field.Int64 STEP_MS = LAYOUT.addInt64("stepMs");
+    /** The last order id before that step. */
+    static final Field.Int64 STEP_ORDER_ID = LAYOUT.addInt64("stepOrderId");
+
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
+            .introduceFields(RulesVersion.V4, LAST_CLIENT_INPUT_TIME_MS, ARE_GATEWAYS_LOST, STEP_MS, STEP_ORDER_ID)
             .introduceFields(
                     RulesVersion.V3,
                     OUTAGE_MS,

@@ -6,7 +6,7 @@ import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 
 /**
- * Finds the orders of one book side that are neither voided nor expired, and reads each lapsed order only once.
+ * Finds the orders of one book side that can trade, and reads each lapsed order only once.
  *
  * <p>While a skipped order is in the book, each order before the frontier is either skipped or a candidate. This is a
  * cache: the results equal those of a walk through the book. A skipped order can be live at an earlier time, so the
@@ -29,7 +29,7 @@ public final class LiveOrderIndex {
         candidates = new SortedIndex(treeNodes);
     }
 
-    /** Returns the first live order after the resting, voided or expired {@code lapsedOrder}, or no record. */
+    /** Returns the first live order after the resting {@code lapsedOrder}, which cannot trade, or no record. */
     public long findLiveOrderAfter(long lapsedOrder, OpenOrders openOrders, long nowMs) {
         if (nowMs < lastSearchTimeMs) {
             discardEntries();
@@ -42,7 +42,7 @@ public final class LiveOrderIndex {
         long order;
         while ((order = orders.findRecord(candidates.findHigherValue(getRank(lapsedOrder), getPriority(lapsedOrder))))
                 != NO_RECORD) {
-            if (!openOrders.isVoidedOrExpired(order, nowMs)) {
+            if (openOrders.canTrade(order, nowMs)) {
                 return order;
             }
             candidates.removeEntry(getRank(order), getPriority(order));
@@ -50,7 +50,7 @@ public final class LiveOrderIndex {
         }
         while ((order = frontier) != NO_RECORD) {
             frontier = book.findNextOrder(order);
-            if (openOrders.isVoidedOrExpired(order, nowMs)) {
+            if (!openOrders.canTrade(order, nowMs)) {
                 skippedCount++;
                 continue;
             }
@@ -80,7 +80,8 @@ public final class LiveOrderIndex {
         }
     }
 
-    private void discardEntries() {
+    /** Must follow any other change that lets a skipped order trade again. */
+    void discardEntries() {
         skippedCount = 0;
         book.setIndexActive(false);
         while (!candidates.isEmpty()) {

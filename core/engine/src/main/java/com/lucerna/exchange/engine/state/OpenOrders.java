@@ -20,6 +20,7 @@ public final class OpenOrders {
     private final LastOrderEvents lastEvents;
     private final Table orders;
     private final SequentialIdIndex orderById;
+    private final long global;
     private final long ordersAddress;
     private final long positionsAddress;
     private final long accountsAddress;
@@ -33,7 +34,14 @@ public final class OpenOrders {
 
     private int openCount;
 
-    OpenOrders(Store store, KnownOrders knownOrders, LastOrderEvents lastEvents, Accounts accounts, Table treeNodes) {
+    OpenOrders(
+            Store store,
+            KnownOrders knownOrders,
+            LastOrderEvents lastEvents,
+            Accounts accounts,
+            Table treeNodes,
+            long global) {
+        this.global = global;
         this.lastEvents = lastEvents;
         this.knownOrders = knownOrders;
         this.accounts = accounts;
@@ -82,6 +90,19 @@ public final class OpenOrders {
     public boolean isVoidedOrExpired(long order, long nowMs) {
         return isVoided(order)
                 || (OrderRecord.hasAttribute(order, OrderRecord.HAS_EXPIRY) && getExpiryMs(order) <= nowMs);
+    }
+
+    /** Returns whether an open order is neither voided, expired at {@code nowMs} nor suspended. */
+    public boolean canTrade(long order, long nowMs) {
+        return !isVoidedOrExpired(order, nowMs) && (UnconfirmedStep.getStepMs(global) == 0 || !isSuspended(order));
+    }
+
+    private boolean isSuspended(long order) {
+        long allMarketsPosition = accounts.getPosition(OrderRecord.ACCOUNT_ID.get(order), 0);
+        return OrderRecord.ORDER_ID.get(order)
+                <= Math.max(
+                        UnconfirmedStep.getSuspendedOrderId(global, getPosition(order)),
+                        UnconfirmedStep.getSuspendedOrderId(global, allMarketsPosition));
     }
 
     /** Returns the status that results and queries show for a known order: a voided one counts as cancelled. */
@@ -261,6 +282,27 @@ public final class OpenOrders {
             PositionRecord.FIRST_REDUCE_ONLY.set(sideBlock, NO_INDEX);
         }
         return orderCount;
+    }
+
+    /** As {@link #voidOrders}, but leaves the orders after {@code lastOrderId} open, and takes time for each of those. */
+    void voidOrdersUpTo(long position, int side, OrderReason reason, long lastOrderId) {
+        long sideBlock = PositionRecord.getSideBlock(position, side);
+        long voidOrderId = PositionRecord.getVoidOrderId(position, side);
+        long firstActive = PositionRecord.ACTIVE_ORDER_COUNT.get(sideBlock) == 0
+                ? NO_RECORD
+                : findOrderAfter(position, side, voidOrderId);
+        if (firstActive == NO_RECORD || OrderRecord.ORDER_ID.get(firstActive) > lastOrderId) {
+            return;
+        }
+        voidOrders(position, side, reason, lastOrderId);
+        for (long order = findOrderAfter(position, side, lastOrderId);
+                order != NO_RECORD;
+                order = PositionRecord.ORDERS.findNext(ordersAddress, order)) {
+            PositionRecord.ACTIVE_ORDER_COUNT.add(sideBlock, 1);
+            if (OrderRecord.isResting(order)) {
+                addToPosition(order);
+            }
+        }
     }
 
     public void indexVoidedSide(long position, int side) {

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.Prefetcher;
@@ -54,6 +55,8 @@ public final class PositionRecord {
 
     /** Derived; voided orders count. */
     public static final Field.Int32 UNTRIGGERED_COUNT = LAYOUT.addInt32("untriggeredCount");
+    /** What an {@link UnconfirmedStep} has done to the dead-man timer. It is 0 outside one. */
+    static final Field.Int32 STEP_STATE = LAYOUT.addInt32("stepState");
 
     /** In the record of market 0: the gain hold for which {@link #GAIN_OFFSET} is valid. */
     public static final Field.Int64 HOLD_NUMBER = new Field.Int64("holdNumber", RANKING_NUMBER.offset());
@@ -62,18 +65,20 @@ public final class PositionRecord {
     public static final Field.Int64 GAIN_OFFSET = new Field.Int64("gainOffset", RANKING_SCORE.offset());
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
-            ACCOUNT_ID,
-            MARKET_ID,
-            LOTS,
-            COST,
-            FUNDING_INDEX,
-            BUY_VOID_REASON,
-            BUY_VOID_ORDER_ID,
-            SELL_VOID_REASON,
-            SELL_VOID_ORDER_ID,
-            RANKING_NUMBER,
-            RANKING_SCORE,
-            DEAD_MAN_DEADLINE_MS));
+                    ACCOUNT_ID,
+                    MARKET_ID,
+                    LOTS,
+                    COST,
+                    FUNDING_INDEX,
+                    BUY_VOID_REASON,
+                    BUY_VOID_ORDER_ID,
+                    SELL_VOID_REASON,
+                    SELL_VOID_ORDER_ID,
+                    RANKING_NUMBER,
+                    RANKING_SCORE,
+                    DEAD_MAN_DEADLINE_MS,
+                    STEP_STATE))
+            .introduceFields(RulesVersion.V4, STEP_STATE);
 
     private PositionRecord() {}
 
@@ -112,6 +117,7 @@ public final class PositionRecord {
                 || BUY_VOID_REASON.get(position) != 0
                 || SELL_VOID_REASON.get(position) != 0
                 || DEAD_MAN_DEADLINE_MS.get(position) != 0
+                || STEP_STATE.get(position) != 0
                 || HOLD_NUMBER.get(position) != 0;
     }
 }

@@ -31,8 +31,9 @@ public final class RuleClocks {
             }
             long latestMs = Math.max(earliestMs, nowMs + (isValid ? latestOffsetMs : 0));
 
-            // Bounds that narrow take no time. Bounds below the previous ones hide an unknown time, such as an outage.
-            long elapsedMs = Math.max(0, Math.max(latestMs - getLatestMs(global), getEarliestMs(global) - latestMs));
+            boolean isStepUndone =
+                    state.hasRules(RulesVersion.V4) && state.unconfirmedStep.updateStep(earliestMs, latestMs);
+            long elapsedMs = computeElapsedMs(state, latestMs, isStepUndone);
             long steadyMs = getSteadyMs(global) + elapsedMs;
             OutageGrace.updateGrace(state, steadyMs, elapsedMs);
             long servedMs = state.sessions.hasConnectedSession() ? Math.min(elapsedMs, MAX_SERVED_GAP_MS) : 0;
@@ -44,6 +45,15 @@ public final class RuleClocks {
         GlobalRecord.TIME_MS.set(global, nowMs);
     }
 
+    /** Bounds that narrow take no time. Bounds far below the previous ones hide an unknown time, such as an outage. */
+    private static long computeElapsedMs(ExchangeState state, long latestMs, boolean isStepUndone) {
+        long backwardMs = getEarliestMs(state.global) - latestMs;
+        if (backwardMs > 0) {
+            return state.hasRules(RulesVersion.V4) && backwardMs < OutageGrace.MIN_OUTAGE_MS ? 0 : backwardMs;
+        }
+        return isStepUndone ? -backwardMs : Math.max(0, latestMs - getLatestMs(state.global));
+    }
+
     /** Returns a time that has certainly passed. Funding and the removal of expired orders wait for it. */
     public static long getEarliestMs(long global) {
         return GlobalRecord.TIME_MS.get(global) + GlobalRecord.EARLIEST_OFFSET_MS.get(global);
@@ -52,6 +62,11 @@ public final class RuleClocks {
     /** Returns the latest time that may have come. No order trades and no request executes past its expiry by it. */
     public static long getLatestMs(long global) {
         return GlobalRecord.TIME_MS.get(global) + GlobalRecord.LATEST_OFFSET_MS.get(global);
+    }
+
+    /** Returns the latest time without an {@link UnconfirmedStep}. Matching removes the orders that expired by it. */
+    public static long getConfirmedMs(long global) {
+        return Math.max(getEarliestMs(global), getLatestMs(global) - UnconfirmedStep.getStepMs(global));
     }
 
     /** Returns the time that measures durations. It never goes back. */

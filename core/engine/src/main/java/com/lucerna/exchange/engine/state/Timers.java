@@ -5,6 +5,7 @@ import com.lucerna.exchange.engine.memory.SortedIndex;
 import com.lucerna.exchange.engine.memory.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The armed dead-man and disconnect timers, in firing order. The deadlines live in positions and sessions. */
 public final class Timers {
@@ -84,6 +85,23 @@ public final class Timers {
             }
         }
         armings.forEach(Runnable::run);
+    }
+
+    /** Adds {@code shiftMs} to the dead-man deadline of each position that {@code filter} accepts. */
+    void shiftDeadManDeadlines(long shiftMs, LongPredicate filter) {
+        List<Long> selectedPositions = new ArrayList<>();
+        for (long node = ownerByDeadline.getFirstNode();
+                node != Table.NO_RECORD;
+                node = ownerByDeadline.findNextNode(node)) {
+            if ((SortedIndex.getMinor(node) & DISCONNECT_KEY_BIT) == 0) {
+                long position = positions.getRecord(SortedIndex.getValue(node));
+                if (filter.test(position)) {
+                    selectedPositions.add(position);
+                }
+            }
+        }
+        selectedPositions.forEach(
+                position -> setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) + shiftMs));
     }
 
     private static long getDisconnectKey(long session) {

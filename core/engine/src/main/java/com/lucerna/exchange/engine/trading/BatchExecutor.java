@@ -6,6 +6,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
+import com.lucerna.exchange.engine.state.OutageGrace;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.account.Ledger;
@@ -172,16 +173,24 @@ public final class BatchExecutor {
 
     private void executeInput(long message) {
         switch (input.classifyMessage(MessageRole.INPUT, message, WireFields.ITEM_LENGTH.get(message))) {
-            case RequestsInputDecoder.TEMPLATE_ID -> sequencer.handleRequests(message, shardId);
+            case RequestsInputDecoder.TEMPLATE_ID -> {
+                OutageGrace.recordClientInput(state);
+                sequencer.handleRequests(message, shardId);
+            }
             case SourceInputDecoder.TEMPLATE_ID ->
                 shardId = input.wrapDecoder(source, message).shardId();
-            case LoginInputDecoder.TEMPLATE_ID -> connections.logIn(input.wrapDecoder(login, message), shardId);
+            case LoginInputDecoder.TEMPLATE_ID -> {
+                OutageGrace.recordClientInput(state);
+                connections.logIn(input.wrapDecoder(login, message), shardId);
+            }
             case DisconnectInputDecoder.TEMPLATE_ID ->
                 connections.disconnectSession(input.wrapDecoder(disconnect, message));
             case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(input.wrapDecoder(deposit, message));
-            case ShardLostInputDecoder.TEMPLATE_ID ->
+            case ShardLostInputDecoder.TEMPLATE_ID -> {
                 connections.endSessionsOfShard(
                         input.wrapDecoder(shardLost, message).shardId());
+                OutageGrace.recordShardLoss(state);
+            }
             default -> {}
         }
     }

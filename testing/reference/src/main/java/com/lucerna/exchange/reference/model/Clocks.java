@@ -2,12 +2,19 @@ package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
+import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.List;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /** Moves log time, the bounds of the true time, steady time and service time. */
 final class Clocks {
     private final ExchangeState state;
+    private long lastClientInputTimeMs;
+    private boolean areGatewaysLost;
 
     Clocks(ExchangeState state) {
         this.state = state;
@@ -31,6 +38,14 @@ final class Clocks {
         }
 
         long elapsedMs = Math.abs(latestMs - Math.clamp(latestMs, state.earliestMs, state.latestMs));
+        if (state.hasRules(RulesVersion.V4)) {
+            boolean isUndone = state.unconfirmedStep.updateStep(earliestMs, latestMs);
+            if (latestMs < state.earliestMs) {
+                elapsedMs = elapsedMs < 5_000 ? 0 : elapsedMs;
+            } else if (isUndone) {
+                elapsedMs = latestMs - state.earliestMs;
+            }
+        }
         long steadyMs = state.steadyMs + elapsedMs;
         if (state.hasRules(RulesVersion.V3)) {
             boolean hasClients = state.sessions.stream().anyMatch(session -> session.isConnected);
@@ -39,11 +54,43 @@ final class Clocks {
                 state.graceEndTimeMs = steadyMs + 30_000;
             }
         }
+        if (state.hasRules(RulesVersion.V4) && lastClientInputTimeMs == 0) {
+            lastClientInputTimeMs = steadyMs;
+        }
+        extendGraceIfGatewaysAreLost(steadyMs);
         state.isScanRequested |= state.steadyMs < state.graceEndTimeMs && state.graceEndTimeMs <= steadyMs;
         state.nowMs = nowMs;
         state.earliestMs = earliestMs;
         state.latestMs = latestMs;
         state.steadyMs = steadyMs;
+    }
+
+    /** Must follow each input. */
+    void observeInput(@Nullable MessageDecoderFlyweight input) {
+        if (!state.hasRules(RulesVersion.V4)) {
+            return;
+        }
+        if (input instanceof LoginInputDecoder || input instanceof RequestsInputDecoder) {
+            lastClientInputTimeMs = state.steadyMs;
+            areGatewaysLost = false;
+        } else if (input instanceof ShardLostInputDecoder) {
+            areGatewaysLost |= state.sessions.stream().noneMatch(session -> session.isConnected)
+                    && state.markets.values().stream().anyMatch(market -> state.computeOpenInterestLots(market) > 0);
+            extendGraceIfGatewaysAreLost(state.steadyMs);
+        }
+    }
+
+    private void extendGraceIfGatewaysAreLost(long steadyMs) {
+        if (areGatewaysLost && steadyMs - lastClientInputTimeMs >= 5_000) {
+            state.graceEndTimeMs = steadyMs + 30_000;
+        }
+    }
+
+    /** Drops what rules version 3 does not keep. */
+    void returnToVersion3() {
+        state.unconfirmedStep.endStep(/* isUndone= */ false);
+        lastClientInputTimeMs = 0;
+        areGatewaysLost = false;
     }
 
     /** Makes every time the log time, and keeps the remaining time of timers and the age of prices. */

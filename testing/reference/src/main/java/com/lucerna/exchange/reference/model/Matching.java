@@ -61,7 +61,10 @@ final class Matching {
             if (reachedOrder.isEmpty()) {
                 break;
             }
-            if (!isStep(reachedOrder.get()) && lapsedCount < stepLimit) {
+            long confirmedMs = Math.max(state.earliestMs, state.latestMs - state.unconfirmedStep.stepMs);
+            boolean isRemovable =
+                    reachedOrder.get().isVoided || reachedOrder.get().isExpired(confirmedMs);
+            if (!isStep(reachedOrder.get()) && isRemovable && lapsedCount < stepLimit) {
                 lapsedCount++;
                 registry.removeOrder(
                         reachedOrder.get(),

@@ -25,6 +25,7 @@ final class Order {
     boolean isReduceOnly;
     boolean isMarket;
     boolean isVoided;
+    boolean isSuspended;
     long priceTicks;
     long quantityLots;
     long filledLots;

@@ -213,7 +213,7 @@ final class OrderEntry {
         Order order = selectOrder(account, command.orderId(), command.clientOrderId());
         Market market = order.market;
         require(order.status == OrderStatus.OPEN, ResultCode.INVALID_TRIGGER);
-        require(!order.isExpired(state.latestMs), ResultCode.INVALID_EXPIRY);
+        require(!order.isExpired(state.latestMs) && !order.isSuspended, ResultCode.INVALID_EXPIRY);
         require(market.isAcceptingOrders(), ResultCode.MARKET_MODE);
         require(
                 Arithmetic.isInRange(command.quantityLots(), 0, market.parameters.maxOrderLots),

@@ -67,13 +67,16 @@ final class OrderRegistry {
         closeOrder(order, OrderStatus.CANCELLED, reason);
     }
 
-    /** Returns why an open order can no longer trade, if it is voided or expired. */
+    /** Returns why an open order can no longer trade, if it is voided, expired or suspended. */
     Optional<OrderReason> findLapseReason(Order order) {
         if (order.isVoided) {
             return Optional.ofNullable(
                     order.account.getPosition(order.market).voidReasons.get(order.side));
         }
-        return order.isExpired(state.latestMs) ? Optional.of(OrderReason.EXPIRED) : Optional.empty();
+        if (order.isExpired(state.latestMs)) {
+            return Optional.of(OrderReason.EXPIRED);
+        }
+        return order.isSuspended ? Optional.of(OrderReason.DEAD_MAN_SWITCH) : Optional.empty();
     }
 
     /** Voids the account's orders in {@code marketId} (0 for all), and returns their number. */

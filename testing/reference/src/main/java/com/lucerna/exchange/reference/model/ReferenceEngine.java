@@ -87,7 +87,8 @@ public final class ReferenceEngine implements BatchExecutor {
     private void executeInputs(List<EncodedMessage> inputs) {
         int shardId = 0;
         for (EncodedMessage message : inputs) {
-            switch (MessageValidator.decodeWellFormed(message, state.rulesVersion)) {
+            var decoder = MessageValidator.decodeWellFormed(message, state.rulesVersion);
+            switch (decoder) {
                 case SourceInputDecoder input -> shardId = input.shardId();
                 case LoginInputDecoder input -> sessions.handleLogin(shardId, input);
                 case RequestsInputDecoder input -> sessions.handleRequests(shardId, input, this::executeCommand);
@@ -97,6 +98,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
                 case null, default -> {}
             }
+            clocks.observeInput(decoder);
             ledger.checkInvariants();
         }
     }
@@ -170,6 +172,7 @@ public final class ReferenceEngine implements BatchExecutor {
         state.rulesVersion = rulesVersion;
         if (!state.hasRules(RulesVersion.V4)) {
             state.markets.values().forEach(market -> market.previousMarginPpm = 0);
+            clocks.returnToVersion3();
         }
         if (!state.hasRules(RulesVersion.V3)) {
             registry.clearLaterFields();

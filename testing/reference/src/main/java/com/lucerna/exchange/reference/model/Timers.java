@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference.model;
 
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
@@ -27,6 +28,7 @@ final class Timers {
         require(Arithmetic.isInRange(command.timeoutMs(), 0, MAX_TIMEOUT_MS), ResultCode.INVALID_EXPIRY);
         var timerId = new ExchangeState.TimerId(false, account.id, command.marketId());
         state.timerDeadlinesMs.remove(timerId);
+        state.unconfirmedStep.recordArming(timerId);
         if (command.timeoutMs() > 0) {
             state.timerDeadlinesMs.put(timerId, state.steadyMs + command.timeoutMs());
         }
@@ -47,8 +49,10 @@ final class Timers {
     }
 
     void fireTimers() {
-        for (ExchangeState.TimerId timerId :
-                findDueTimers().stream().limit(SLICE_SIZE).toList()) {
+        findDueTimers().forEach(state.unconfirmedStep::suspendOrders);
+        for (ExchangeState.TimerId timerId : findDueTimers().stream()
+                .limit(state.hasRules(RulesVersion.V4) ? Long.MAX_VALUE : SLICE_SIZE)
+                .toList()) {
             state.timerDeadlinesMs.remove(timerId);
             if (timerId.isDisconnect()) {
                 registry.voidOrders(

@@ -76,7 +76,7 @@ final class FillOrKillCheck {
         for (int stepsLeft = budget.getStepLimit(request.accountId);
                 stepsLeft > 0 && totalLots < neededLots;
                 stepsLeft--) {
-            boolean isLapsed = maker != NO_RECORD && state.openOrders.isVoidedOrExpired(maker, nowMs);
+            boolean isLapsed = maker != NO_RECORD && !state.openOrders.canTrade(maker, nowMs);
             if (isLapsed && state.hasRules(RulesVersion.V3)) {
                 maker = book.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);
                 isLapsed = false;

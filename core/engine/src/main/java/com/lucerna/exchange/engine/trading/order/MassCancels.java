@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.trading.order;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.PositionRecord;
@@ -16,7 +17,7 @@ import java.util.Objects;
 
 /** Mass cancels by command, by dead-man switch and on disconnect. */
 public final class MassCancels {
-    private static final int MAX_TIMERS_PER_BATCH = 32;
+    private static final int V3_MAX_TIMERS_PER_BATCH = 32;
     private static final long MAX_TIMEOUT_MS = 86_400_000;
 
     private final ExchangeState state;
@@ -46,19 +47,23 @@ public final class MassCancels {
             return ResultCode.INVALID_EXPIRY;
         }
         long deadlineMs = command.timeoutMs() == 0 ? 0 : state.getSteadyMs() + command.timeoutMs();
-        state.timers.setDeadManDeadline(state.accounts.claimPosition(accountId, command.marketId()), deadlineMs);
+        long position = state.accounts.claimPosition(accountId, command.marketId());
+        state.timers.setDeadManDeadline(position, deadlineMs);
+        state.unconfirmedStep.recordArming(position);
         result.setValue(deadlineMs == 0 ? 0 : RuleClocks.getLatestMs(state.global) + command.timeoutMs());
         return ResultCode.OK;
     }
 
+    /** A timer that is left for a later batch would let its orders trade past its deadline. */
     public void fireDueTimers() {
         Timers timers = state.timers;
-        for (int i = 0; i < MAX_TIMERS_PER_BATCH && timers.isDue(state.getSteadyMs()); i++) {
+        int maxCount = state.hasRules(RulesVersion.V4) ? Integer.MAX_VALUE : V3_MAX_TIMERS_PER_BATCH;
+        for (int i = 0; i < maxCount && timers.isDue(state.getSteadyMs()); i++) {
             long owner = timers.getNextOwner();
             if (timers.isNextDisconnectTimer()) {
                 timers.disarmDisconnectTimer(owner);
                 remover.voidAllOrders(SessionRecord.ACCOUNT_ID.get(owner), OrderReason.DISCONNECT);
-            } else {
+            } else if (!state.unconfirmedStep.trySuspendOrders(owner)) {
                 timers.setDeadManDeadline(owner, 0);
                 Market[] markets =
                         Objects.requireNonNull(state.markets.selectMarkets(PositionRecord.MARKET_ID.get(owner)));

@@ -154,8 +154,8 @@ public final class Matcher {
         long nowMs = RuleClocks.getLatestMs(global);
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
-            if (openOrders.isVoidedOrExpired(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
-                if (lapsedCount < stepLimit) {
+            if (!openOrders.canTrade(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
+                if (lapsedCount < stepLimit && openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(global))) {
                     lapsedCount++;
                     remover.removeVoidedOrExpired(maker, market);
                     continue;

@@ -142,7 +142,7 @@ public final class OrderCommands {
         if (OrderRecord.getStatus(order) == OrderRecord.STATUS_UNTRIGGERED) {
             return ResultCode.INVALID_TRIGGER;
         }
-        if (openOrders.isVoidedOrExpired(order, RuleClocks.getLatestMs(global))) {
+        if (!openOrders.canTrade(order, RuleClocks.getLatestMs(global))) {
             return ResultCode.INVALID_EXPIRY;
         }
         Market market = markets.getMarket(OrderRecord.MARKET_ID.get(order));

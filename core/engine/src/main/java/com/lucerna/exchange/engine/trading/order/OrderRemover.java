@@ -49,8 +49,15 @@ public final class OrderRemover {
         openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, reason);
     }
 
+    /** Removes an order that cannot trade: a voided, an expired or a suspended one. */
     public void removeVoidedOrExpired(long order, Market market) {
-        OrderReason reason = openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED;
+        OrderReason reason;
+        if (openOrders.isVoided(order)) {
+            reason = openOrders.getVoidReason(order);
+        } else {
+            boolean isExpired = openOrders.isVoidedOrExpired(order, RuleClocks.getLatestMs(global));
+            reason = isExpired ? OrderReason.EXPIRED : OrderReason.DEAD_MAN_SWITCH;
+        }
         removeOrder(order, market, reason);
     }
 

@@ -91,7 +91,7 @@ public final class Triggers {
 
     /** Returns the number of steps. */
     private int fireOrder(long order, Market market) {
-        if (state.openOrders.isVoidedOrExpired(order, RuleClocks.getLatestMs(state.global))) {
+        if (!state.openOrders.canTrade(order, RuleClocks.getLatestMs(state.global))) {
             remover.removeVoidedOrExpired(order, market);
             return 0;
         }

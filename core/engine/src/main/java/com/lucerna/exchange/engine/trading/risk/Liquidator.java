@@ -155,7 +155,7 @@ public final class Liquidator {
             long maker = book.findFirstOrder(book.getBestLevelId());
             makers.prefetchSuccessors(book, maker);
             // The account's own orders were voided when its liquidation began, so there is no self-trade.
-            if (state.openOrders.isVoidedOrExpired(maker, RuleClocks.getLatestMs(state.global))) {
+            if (!state.openOrders.canTrade(maker, RuleClocks.getLatestMs(state.global))) {
                 remover.removeVoidedOrExpired(maker, market);
             } else if (matcher.prepareTrade(trade, maker, market, getPositionLots(), 0)) {
                 long fullPenalty = ledger.getInsuranceCash() > EngineLimits.BALANCE_LIMIT

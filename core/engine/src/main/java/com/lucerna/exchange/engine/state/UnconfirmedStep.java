@@ -1,0 +1,152 @@
+package com.lucerna.exchange.engine.state;
+
+import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import java.util.Objects;
+
+/**
+ * A forward step of the clocks that is either an error or a suspension of the machines. Steady time includes it at once.
+ * A dead-man timer that is due only for that reason suspends its orders, and the end of the step decides whether they
+ * are cancelled or trade again.
+ */
+public final class UnconfirmedStep {
+    /** The bounds of a step vary a little with the operators' samples. A change by this fraction of it ends it. */
+    private static final long CHANGE_DIVISOR = 4;
+
+    // The low bits of PositionRecord.STEP_STATE tell the origin of the dead-man deadline.
+    private static final int ARMED_BEFORE_STEP = 0;
+    private static final int ARMED_DURING_STEP = 1;
+    private static final int POSTPONED_BY_STEP = 2;
+    private static final int ORIGIN_BITS = 2;
+    private static final int ORIGIN_MASK = (1 << ORIGIN_BITS) - 1;
+
+    // The other bits are 0, or 1 plus the distance of the last suspended order's id from STEP_ORDER_ID.
+    private static final int MAX_ID_RANGE = Integer.MAX_VALUE >> ORIGIN_BITS;
+
+    private final ExchangeState state;
+    private final long global;
+
+    /** The positions with a nonzero step state. The key is (account id, market id). */
+    private final SortedIndex positions;
+
+    UnconfirmedStep(ExchangeState state, Table treeNodes) {
+        this.state = state;
+        global = state.global;
+        positions = new SortedIndex(treeNodes);
+    }
+
+    /** Returns the size of the step, or 0 if there is none. */
+    static long getStepMs(long global) {
+        return GlobalRecord.STEP_MS.get(global);
+    }
+
+    /** Returns the id up to which the position's dead-man timer has suspended orders, or -1. */
+    static long getSuspendedOrderId(long global, long position) {
+        int idRange = PositionRecord.STEP_STATE.get(position) >>> ORIGIN_BITS;
+        return idRange == 0 ? -1 : GlobalRecord.STEP_ORDER_ID.get(global) + idRange - 1;
+    }
+
+    /** Starts or ends a step for the bounds of a batch, before the state takes them. Returns whether one was undone. */
+    boolean updateStep(long earliestMs, long latestMs) {
+        long stepMs = getStepMs(global);
+        long widthMs = latestMs - earliestMs;
+        long previousLatestMs = RuleClocks.getLatestMs(global);
+        if (stepMs == 0) {
+            if (widthMs > 0 && RuleClocks.getEarliestMs(global) == previousLatestMs && earliestMs >= previousLatestMs) {
+                GlobalRecord.STEP_MS.set(global, widthMs);
+                GlobalRecord.STEP_ORDER_ID.set(global, GlobalRecord.LAST_ORDER_ID.get(global));
+            }
+            return false;
+        }
+        if (Math.abs(widthMs - stepMs) <= stepMs / CHANGE_DIVISOR) {
+            return false;
+        }
+        boolean isUndone = widthMs == 0 && previousLatestMs - latestMs > stepMs / CHANGE_DIVISOR;
+        endStep(isUndone);
+        return isUndone;
+    }
+
+    /** Unless the step was undone, it counts as time that has passed. The global record must be writable. */
+    void endStep(boolean isUndone) {
+        if (isUndone) {
+            state.timers.shiftDeadManDeadlines(getStepMs(global), position -> getOrigin(position) == ARMED_BEFORE_STEP);
+            for (Market market : state.markets.getListedMarkets()) {
+                market.getBook(Sides.BUY).getLiveOrders().discardEntries();
+                market.getBook(Sides.SELL).getLiveOrders().discardEntries();
+            }
+        }
+        while (!positions.isEmpty()) {
+            long position = state.accounts.getPositionAt(positions.getFirstValue());
+            positions.removeEntry(positions.getFirstMajor(), positions.getFirstMinor());
+            if (!isUndone) {
+                fireSuspendedTimer(position);
+            }
+            state.accounts.positions.prepareWrite(position);
+            PositionRecord.STEP_STATE.set(position, 0);
+        }
+        GlobalRecord.STEP_MS.set(global, 0);
+        GlobalRecord.STEP_ORDER_ID.set(global, 0);
+    }
+
+    private void fireSuspendedTimer(long position) {
+        if (getOrigin(position) == POSTPONED_BY_STEP) {
+            state.timers.setDeadManDeadline(position, 0);
+        }
+        long lastOrderId = getSuspendedOrderId(global, position);
+        if (lastOrderId < 0) {
+            return;
+        }
+        for (Market market :
+                Objects.requireNonNull(state.markets.selectMarkets(PositionRecord.MARKET_ID.get(position)))) {
+            long covered = state.accounts.getPosition(PositionRecord.ACCOUNT_ID.get(position), market.id);
+            state.openOrders.voidOrdersUpTo(covered, Sides.BUY, OrderReason.DEAD_MAN_SWITCH, lastOrderId);
+            state.openOrders.voidOrdersUpTo(covered, Sides.SELL, OrderReason.DEAD_MAN_SWITCH, lastOrderId);
+        }
+    }
+
+    /** Must follow each command that sets the position's dead-man deadline. Suspended orders stay suspended. */
+    public void recordArming(long position) {
+        if (getStepMs(global) != 0) {
+            setStepState(position, PositionRecord.STEP_STATE.get(position) >>> ORIGIN_BITS, ARMED_DURING_STEP);
+        }
+    }
+
+    /**
+     * If the step counted toward the position's due dead-man timer, suspends its orders, postpones it by the step and
+     * returns true.
+     */
+    public boolean trySuspendOrders(long position) {
+        long idRange = GlobalRecord.LAST_ORDER_ID.get(global) - GlobalRecord.STEP_ORDER_ID.get(global) + 1;
+        if (getStepMs(global) == 0 || getOrigin(position) != ARMED_BEFORE_STEP || idRange > MAX_ID_RANGE) {
+            return false;
+        }
+        setStepState(position, (int) idRange, POSTPONED_BY_STEP);
+        state.timers.setDeadManDeadline(
+                position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) + getStepMs(global));
+        return true;
+    }
+
+    /** For a restore: must follow the loading of each position. */
+    public void indexPosition(long position) {
+        if (PositionRecord.STEP_STATE.get(position) != 0) {
+            positions.addEntry(
+                    PositionRecord.ACCOUNT_ID.get(position),
+                    PositionRecord.MARKET_ID.get(position),
+                    state.accounts.positions.getIndex(position));
+        }
+    }
+
+    private void setStepState(long position, int idRange, int origin) {
+        boolean isIndexed = PositionRecord.STEP_STATE.get(position) != 0;
+        state.accounts.positions.prepareWrite(position);
+        PositionRecord.STEP_STATE.set(position, idRange << ORIGIN_BITS | origin);
+        if (!isIndexed) {
+            indexPosition(position);
+        }
+    }
+
+    private static int getOrigin(long position) {
+        return PositionRecord.STEP_STATE.get(position) & ORIGIN_MASK;
+    }
+}

@@ -1,0 +1,64 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.reference.driver.Inputs;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class GatewayOutageScenarioTest extends ScenarioSupport {
+    @BeforeEach
+    void openPosition() {
+        createTrader(A, 1_600);
+        createAmpleTraders(B);
+        executeTrade(A, B, 100, 100);
+    }
+
+    @Override
+    int getRestoreIntervalBatches() {
+        return 7;
+    }
+
+    /** The leader reports the loss after its timeout, and a gateway reports it when it starts. */
+    @ParameterizedTest
+    @CsvSource({"5000, 10000", "5000, 40000", "15000, 0", "1000, 4000"})
+    void solventAccountHas30SecondsAfterAnOutageOfTheGateways(long beforeLossMs, long afterLossMs) {
+        loseGateways(beforeLossMs, afterLossMs);
+        reportPrice(1, 86);
+        driver.advanceTimeWithoutOutage(29_999);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.advanceTime(1);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @Test
+    void briefOutageStartsNoGracePeriod() {
+        loseGateways(1_000, 3_999);
+        driver.advanceTimeWithoutOutage(6_000);
+        assertLiquidatedAtOnce();
+    }
+
+    @Test
+    void lossOfAShardStartsNoGracePeriodWhileAnotherHasSessions() {
+        driver.advanceTimeWithoutOutage(6_000);
+        driver.executeInputs(Inputs.encodeShardLost(1));
+        driver.advanceTimeWithoutOutage(6_000);
+        assertLiquidatedAtOnce();
+    }
+
+    private void loseGateways(long beforeLossMs, long afterLossMs) {
+        driver.advanceTimeWithoutOutage(beforeLossMs);
+        driver.executeInputs(Inputs.encodeShardLost(0));
+        driver.advanceTimeWithoutOutage(afterLossMs);
+        driver.logInKey(ORACLE, false);
+    }
+
+    private void assertLiquidatedAtOnce() {
+        reportPrice(1, 86);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isZero();
+    }
+}

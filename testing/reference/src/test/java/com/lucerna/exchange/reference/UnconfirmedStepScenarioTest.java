@@ -1,0 +1,149 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.reference.driver.Commands;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** For its first seconds, a forward step can be an error of the clocks or a suspension of the machines. */
+final class UnconfirmedStepScenarioTest extends ScenarioSupport {
+    private static final long HOUR_MS = 3_600_000;
+
+    @BeforeEach
+    void createTraders() {
+        createAmpleTraders(A, B, C);
+    }
+
+    @Test
+    void takerPassesAGoodTillDateOrderAndLeavesItOpen() {
+        placeOrder(A, Side.BUY, 1, 100, order -> {
+            order.timeInForce = TimeInForce.GTD;
+            order.expireTimeMs = driver.getTimeMs() + 60_000;
+        });
+        placeOrder(C, Side.BUY, 1, 99);
+        startStep(HOUR_MS);
+        sellAtOnce(2);
+        assertThat(takeTrades()).containsExactly("1@99");
+
+        undoStep();
+        sellAtOnce(1);
+        assertThat(takeTrades()).containsExactly("1@100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600000, 0", "3600000, 1", "9000, 1", "3000, 1"})
+    void deadManSwitchKeepsItsDeadlineThroughAStepThatIsUndone(long stepMs, int marketId) {
+        placeGuardedBid(marketId);
+        startStep(stepMs);
+        driver.advanceTimeWithoutOutage(1_500);
+        driver.setTimeMs(driver.getTimeMs() + 500);
+        undoStep();
+
+        driver.advanceTimeWithoutOutage(7_999);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DEAD_MAN_SWITCH);
+    }
+
+    @Test
+    void deadManSwitchFiresOnTimeWhileTheStepLasts() {
+        placeGuardedBid(1);
+        startStep(HOUR_MS);
+        driver.advanceTimeWithoutOutage(9_999);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DEAD_MAN_SWITCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refreshedOrderTradesOnlyOnceTheStepIsUndone(int marketId) {
+        placeGuardedBid(marketId);
+        startStep(HOUR_MS);
+        driver.sendCommand(A, Commands.encodeDeadManSwitch(marketId, 10_000));
+        assertThat(sellAtOnce(1)).isZero();
+        undoStep();
+        assertThat(sellAtOnce(1)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "1, false"})
+    void confirmedStepCancelsOnlyTheOrdersThatPrecedeTheDeadline(int marketId, boolean isRefreshed) {
+        placeGuardedBid(marketId);
+        startStep(HOUR_MS);
+        if (isRefreshed) {
+            driver.sendCommand(A, Commands.encodeDeadManSwitch(marketId, 20_000));
+        }
+        placeOrder(A, Side.BUY, 2, 99);
+        sellAtOnce(1);
+        assertThat(takeTrades()).containsExactly("1@99");
+
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(HOUR_MS);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DEAD_MAN_SWITCH);
+        driver.advanceTimeWithoutOutage(19_999);
+        assertThat(describeBook()).isEqualTo("1@99 |");
+        driver.advanceTime(1);
+        assertThat(describeBook()).isEqualTo(isRefreshed ? "|" : "1@99 |");
+    }
+
+    @Test
+    void returnToRulesVersion3CancelsSuspendedOrders() {
+        placeGuardedBid(1);
+        startStep(HOUR_MS);
+        executor.setRulesVersion(RulesVersion.V3);
+        assertThat(sellAtOnce(1)).isZero();
+        assertThat(takeCancelReasons()).contains(OrderReason.DEAD_MAN_SWITCH);
+    }
+
+    @Test
+    void smallBackwardMoveOfTheClocksTakesNoTime() {
+        placeGuardedBid(1);
+        driver.setClockOffsets(-900, -900);
+        driver.advanceTimeWithoutOutage(0);
+        driver.advanceTimeWithoutOutage(9_999);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb09", message = "after the step is undone")
+    void suspendedStopOrderOutlivesItsTrigger() {
+        executeTrade(A, B, 1, 100);
+        placeOrder(C, Side.BUY, 1, 98);
+        placeSellStop(A, 1, 99);
+        driver.sendCommand(A, Commands.encodeDeadManSwitch(1, 10_000));
+        startStep(HOUR_MS);
+        reportPrice(1, 98);
+        undoStep();
+        assertThat(getPositionLots(A)).as("lots after the step is undone").isZero();
+    }
+
+    private void placeGuardedBid(int marketId) {
+        placeOrder(A, Side.BUY, 1, 100);
+        driver.sendCommand(A, Commands.encodeDeadManSwitch(marketId, 10_000));
+    }
+
+    private void startStep(long stepMs) {
+        driver.setClockOffsets(0, stepMs);
+        driver.executeInputs();
+    }
+
+    private void undoStep() {
+        driver.setClockOffsets(0, 0);
+        driver.executeInputs();
+    }
+
+    private long sellAtOnce(long lots) {
+        return placeOrder(B, Side.SELL, lots, 99, order -> order.timeInForce = TimeInForce.IOC)
+                .filledLots();
+    }
+}
