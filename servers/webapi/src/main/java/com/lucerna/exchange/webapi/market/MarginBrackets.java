@@ -38,8 +38,14 @@ public final class MarginBrackets {
                         floor.multiply(ratio.subtract(brackets.getLast().ratio())));
             }
             brackets.add(new Bracket(
-                    MILLION / tier.initialMarginPpm(), floor, Decimals.toCashAmount(cap), ratio, deduction));
+                    computeLeverage(tier.initialMarginPpm()), floor, Decimals.toCashAmount(cap), ratio, deduction));
         }
+    }
+
+    /** Returns the leverage whose margin rate, rounded up to a ppm, is {@code marginPpm}, or else the next lower one. */
+    private static int computeLeverage(int marginPpm) {
+        int leverage = Math.ceilDiv(MILLION, marginPpm);
+        return Math.ceilDiv(MILLION, leverage) == marginPpm ? leverage : leverage - 1;
     }
 
     /** Returns the leverage of the first bracket, which every account has. */

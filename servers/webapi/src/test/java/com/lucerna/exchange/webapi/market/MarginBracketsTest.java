@@ -33,11 +33,27 @@ final class MarginBracketsTest {
                 .isEqualTo(expectedTicks);
     }
 
+    @Test
+    void reportsTheLeverageWhoseMarginRateWasRoundedUp() {
+        for (int leverage = 1; leverage <= 1_000; leverage++) {
+            assertThat(getMaxLeverage(Math.ceilDiv(1_000_000, leverage))).isEqualTo(leverage);
+        }
+        assertThat(getMaxLeverage(13_335)).isEqualTo(74);
+    }
+
+    private static int getMaxLeverage(int initialMarginPpm) {
+        return createBrackets(List.of(new MarketParameters.MarginTier(0, initialMarginPpm)))
+                .getMaxLeverage();
+    }
+
     private static MarginBrackets createBrackets() {
-        var tiers = List.of(
+        return createBrackets(List.of(
                 new MarketParameters.MarginTier(0, 50_000),
                 new MarketParameters.MarginTier(1_000 * CASH_UNITS, 100_000),
-                new MarketParameters.MarginTier(5_000 * CASH_UNITS, 200_000));
+                new MarketParameters.MarginTier(5_000 * CASH_UNITS, 200_000)));
+    }
+
+    private static MarginBrackets createBrackets(List<MarketParameters.MarginTier> tiers) {
         var parameters = new MarketParameters(
                 1, "TEST", 10_000_000, 1_000_000_000, 0, 0, 0, 0, 0, 0, 0, 0, 0, 100, 100, 100_000, 100, 0, 1, tiers);
         return new MarginBrackets(new Market(new MarketState(parameters, MarketMode.OPEN, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
