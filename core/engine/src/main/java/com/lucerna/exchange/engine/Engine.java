@@ -46,6 +46,9 @@ public interface Engine extends AutoCloseable {
      */
     int query(int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer reply, int replyOffset);
 
+    /** Returns whether the reply to {@code query} may show orders that a mass cancel has yet to remove from a book. */
+    boolean readsVoidedOrders(DirectBuffer query, int offset, int length);
+
     /** Returns the version of the rules that the next batch runs under. */
     int getRulesVersion();
 

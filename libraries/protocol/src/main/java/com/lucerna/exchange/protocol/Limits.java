@@ -19,6 +19,8 @@ public final class Limits {
 
     public static final int INSURANCE_ACCOUNT_ID = 0;
     public static final int FEE_ACCOUNT_ID = 1;
+    /** The account id in a {@code LinkQuery} of the conflated depth, which may lag and so awaits no mass cancel. */
+    public static final int CONFLATED_DEPTH_ACCOUNT_ID = -1;
     /**
      * The key of the exchange's own readers of public data. A gateway accepts it without a log entry or an account.
      */

@@ -88,6 +88,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public boolean readsVoidedOrders(DirectBuffer query, int offset, int length) {
+        return delegate.readsVoidedOrders(query, offset, length);
+    }
+
+    @Override
     public int findAccountWithVoidedOrders(int minAccountId) {
         return delegate.findAccountWithVoidedOrders(minAccountId);
     }

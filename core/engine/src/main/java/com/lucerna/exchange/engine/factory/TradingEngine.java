@@ -52,6 +52,12 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public boolean readsVoidedOrders(DirectBuffer query, int offset, int length) {
+        checkOpen();
+        return queryExecutor.readsVoidedOrders(query, offset, length);
+    }
+
+    @Override
     public int getRulesVersion() {
         return state.getRulesVersion();
     }

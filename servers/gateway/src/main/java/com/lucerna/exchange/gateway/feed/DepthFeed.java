@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
@@ -164,7 +165,10 @@ final class DepthFeed {
         market.queryTimeNs = nowNs;
         market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
         market.queryId = Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
-        channel.sendQuery(market.queryId, /* accountId= */ 0, encodeQuery(market.marketId, market.queryLevelCount));
+        channel.sendQuery(
+                market.queryId,
+                Limits.CONFLATED_DEPTH_ACCOUNT_ID,
+                encodeQuery(market.marketId, market.queryLevelCount));
     }
 
     static byte[] encodeQuery(int marketId, int levelCount) {

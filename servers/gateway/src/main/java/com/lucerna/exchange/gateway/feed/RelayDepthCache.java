@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.lucerna.exchange.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -67,7 +68,8 @@ final class RelayDepthCache {
             long queryId = QUERY_ID_FLAG | ++queryCount;
             latestEntriesByKey.put(key, entry);
             pendingEntriesByQueryId.put(queryId, entry);
-            feeds.sendQuery(queryId, /* accountId= */ 0, DepthFeed.encodeQuery(marketId, entry.levelCount));
+            feeds.sendQuery(
+                    queryId, Limits.CONFLATED_DEPTH_ACCOUNT_ID, DepthFeed.encodeQuery(marketId, entry.levelCount));
         }
         if (entry.reply == null) {
             entry.waitingHandlers.add(handler);

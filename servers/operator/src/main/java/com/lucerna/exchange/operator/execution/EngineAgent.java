@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.operator.state.BacklogPrefetcher;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.telemetry.Counter;
 import com.lucerna.exchange.telemetry.Gauge;
 import com.lucerna.exchange.telemetry.Histogram;
@@ -160,12 +161,20 @@ public final class EngineAgent implements Agent {
             return 0;
         }
         StateMachine current = machine;
-        query.length = current == null ? 0 : runQuery(current, query.accountId, query.bytes, query.length);
+        query.length = current == null || awaitsMassCancel(current, query)
+                ? 0
+                : runQuery(current, query.accountId, query.bytes, query.length);
         query.bytes.putBytes(0, reply, 0, query.length);
         query.position = current == null ? 0 : current.getState().getPosition();
         query.executedSlotCount = pipeline.getExecutedCount();
         feedQueries.returnAnswered(query);
         return 1;
+    }
+
+    /** A read must not show the orders of an acknowledged mass cancel. After an empty reply the gateway asks again. */
+    private static boolean awaitsMassCancel(StateMachine current, FeedQueries.Query query) {
+        return query.accountId != Limits.CONFLATED_DEPTH_ACCOUNT_ID
+                && current.getEngine().readsVoidedOrders(query.bytes, 0, query.length);
     }
 
     private int runQuery(StateMachine current, int accountId, DirectBuffer query, int length) {

@@ -38,6 +38,20 @@ public final class QueryExecutor {
         bookQueries = new BookQueries(state, reply);
     }
 
+    /** See {@link Engine#readsVoidedOrders}. */
+    public boolean readsVoidedOrders(DirectBuffer query, int offset, int length) {
+        long message = input.loadBytes(query, offset, length);
+        return switch (input.classifyMessage(MessageRole.QUERY, message, length)) {
+            case DepthQueryDecoder.TEMPLATE_ID ->
+                bookQueries.mayHaveVoidedOrders(
+                        input.wrapDecoder(depthQuery, message).marketId());
+            case BookQueryDecoder.TEMPLATE_ID ->
+                bookQueries.mayHaveVoidedOrders(
+                        input.wrapDecoder(bookQuery, message).marketId());
+            default -> false;
+        };
+    }
+
     /** See {@link Engine#query}. */
     public int executeQuery(
             int accountId, DirectBuffer query, int offset, int length, MutableDirectBuffer target, int targetOffset) {

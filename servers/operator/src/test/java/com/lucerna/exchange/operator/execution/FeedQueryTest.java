@@ -1,0 +1,66 @@
+package com.lucerna.exchange.operator.execution;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.factory.Engines;
+import com.lucerna.exchange.operator.replica.LeaderFixture;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.StateMachine;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.sbe.DepthQueryEncoder;
+import com.lucerna.exchange.telemetry.Metrics;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.Test;
+
+final class FeedQueryTest {
+    private final Pipeline pipeline = new Pipeline(16);
+    private final FeedQueries queries = new FeedQueries(16);
+    private final EngineAgent agent = new EngineAgent(pipeline, queries, () -> 0, () -> {}, new Metrics());
+    private boolean hasVoidedOrders;
+
+    @Test
+    void bookReadGetsAnEmptyReplyUntilVoidedOrdersAreRemoved() {
+        loadEngine();
+        try {
+            hasVoidedOrders = true;
+            assertThat(getReplyLength(0)).isZero();
+            assertThat(getReplyLength(Limits.CONFLATED_DEPTH_ACCOUNT_ID)).isPositive();
+            hasVoidedOrders = false;
+            assertThat(getReplyLength(0)).isPositive();
+        } finally {
+            agent.onClose();
+        }
+    }
+
+    /** Loads a genesis engine that reports {@link #hasVoidedOrders} for every query. */
+    private void loadEngine() {
+        Engine delegate = Engines.createEngine(
+                LeaderFixture.createSpec().createGenesis(), (_, _, _) -> false, RulesVersion.CURRENT);
+        var engine = (Engine) Proxy.newProxyInstance(
+                Engine.class.getClassLoader(),
+                new Class<?>[] {Engine.class},
+                (_, method, arguments) -> method.getName().equals("readsVoidedOrders")
+                        ? hasVoidedOrders
+                        : method.invoke(delegate, arguments));
+        Slot slot = pipeline.claimSlot(Slot.Kind.LOAD, 0, 0);
+        slot.machine = new StateMachine(ClusterState.createGenesis(1, RulesVersion.CURRENT), engine);
+        pipeline.markSubmitted(slot);
+    }
+
+    private int getReplyLength(int accountId) {
+        FeedQueries.Query query = requireNonNull(queries.claimQuery());
+        query.accountId = accountId;
+        query.length =
+                MessageWriter.getMessageLength(MessageWriter.beginMessage(new DepthQueryEncoder(), query.bytes, 0)
+                        .marketId(1));
+        queries.submitQuery(query);
+        agent.doWork();
+        int replyLength = requireNonNull(queries.peekAnswered()).length;
+        queries.removeAnswered();
+        return replyLength;
+    }
+}

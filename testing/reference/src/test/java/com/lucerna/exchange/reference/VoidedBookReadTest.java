@@ -1,0 +1,62 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.Queries;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The engine tells the operator which reads must wait for a mass cancel. */
+final class VoidedBookReadTest {
+    private final ProductionExecutor executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+
+    @ParameterizedTest
+    @EnumSource(names = {"BUY", "SELL"})
+    void onlyReadsOfTheCancelledBookWaitUntilItsOrdersAreRemoved(Side side) {
+        try (var driver = new ExchangeDriver(executor)) {
+            driver.createTraders(List.of(2, 3), 1_000_000_000_000L);
+            driver.administerExchange(new MarketParameters(1).encodeCommand(), new MarketParameters(2).encodeCommand());
+            driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 100L, 2, 100L)));
+            for (int marketId = 1; marketId <= 2; marketId++) {
+                driver.executeInputs(driver.encodeNextRequests(
+                        marketId + 1,
+                        Collections.nCopies(200, new OrderRequest(marketId, side, 1, 100).encodeCommand())));
+            }
+            List<EncodedMessage> massCancel = List.of(Commands.encodeMassCancel(0, SideFilter.BOTH));
+            driver.executeInputs(driver.encodeNextRequests(2, massCancel), driver.encodeNextRequests(3, massCancel));
+            for (; executor.hasPendingWork(); driver.executeInputs()) {
+                for (int marketId = 1; marketId <= 2; marketId++) {
+                    boolean hasOrders = driver.queryMarket(marketId).restingOrderCount() > 0;
+                    assertThat(List.of(Queries.encodeDepth(marketId, 0), encodeBookQuery(marketId)))
+                            .map(this::readsVoidedOrders)
+                            .containsOnly(hasOrders);
+                }
+                assertThat(List.of(Queries.EXCHANGE, Queries.encodeDepth(9999, 0)))
+                        .noneMatch(this::readsVoidedOrders);
+            }
+            assertThat(readsVoidedOrders(encodeBookQuery(2))).isFalse();
+        }
+    }
+
+    private static EncodedMessage encodeBookQuery(int marketId) {
+        return EncodedMessage.encodeMessage(
+                new BookQueryEncoder(), query -> query.marketId(marketId).putCursor(new byte[0], 0, 0));
+    }
+
+    private boolean readsVoidedOrders(EncodedMessage query) {
+        return executor.getEngine().readsVoidedOrders(query.getBuffer(), 0, query.getLength());
+    }
+}
