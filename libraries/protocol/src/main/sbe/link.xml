@@ -46,6 +46,7 @@
   <!-- Answers an OperatorStatus or a PeerStatus at once, so that its sender can time the link. -->
   <sbe:message name="ProbeReply" id="185" sinceVersion="2">
     <field name="probeId" id="1" type="int64"/>
+    <field name="unusableMask" id="2" type="OptionalInt32" sinceVersion="3" description="From a shard: bit G mod 32 is set if it could not get orders and feeds from generation G"/>
   </sbe:message>
   <!-- The first frame of a shard's second link to a leader that sends probes. That link carries only OperatorStatus and
        ProbeReply: once a second, and every 50 ms while a probe on the first link is unanswered. -->
@@ -103,6 +104,20 @@
     <field name="generation" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
     <field name="logIndex" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- From an operator of an old cluster, until the new one is known to be active: its Ed25519 signature on the witnessed
+       COMMIT. A shard keeps the latest of each operator, and passes them on in reply to a CommitProofRequest. -->
+  <sbe:message name="CommitProof" id="187" sinceVersion="3">
+    <field name="generation" id="1" type="int32"/>
+    <field name="operatorId" id="2" type="int32"/>
+    <field name="hashPrefix" id="3" type="int64"/>
+    <field name="signatureR" id="4" type="Bytes32"/>
+    <field name="signatureS" id="5" type="Bytes32"/>
+  </sbe:message>
+  <!-- From the leader of a new cluster that has SEAL and no outcome. generation is that of the old cluster. -->
+  <sbe:message name="CommitProofRequest" id="188" sinceVersion="3">
+    <field name="generation" id="1" type="int32"/>
   </sbe:message>
 
   <!-- From the administrator, to every operator: abort this handoff unless it already has an outcome. -->
@@ -172,6 +187,7 @@
     <field name="heldIndex" id="51" type="OptionalInt64" sinceVersion="3" description="Of the last committed entry on the sender's disk"/>
     <field name="witnessedTerm" id="52" type="OptionalInt64" sinceVersion="3"/>
     <field name="witnessedIndex" id="53" type="OptionalInt64" sinceVersion="3" description="Of the last entry that a gateway confirmed to the sender"/>
+    <field name="defectMask" id="60" type="OptionalInt32" sinceVersion="3" description="In a new cluster, the bits of the sender's ReadinessDefects"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">
@@ -194,10 +210,13 @@
     <field name="verifiedTimeMs" id="2" type="int64"/>
     <field name="isLeader" id="3" type="Flag"/>
     <field name="reachedShardCount" id="30" type="OptionalInt32" sinceVersion="2" description="As in PeerStatus"/>
+    <field name="noticeTerm" id="40" type="OptionalInt64" sinceVersion="3"/>
+    <field name="noticeIndex" id="41" type="OptionalInt64" sinceVersion="3" description="Unless 0, the receiver sends its shards a CommitNotice of this entry of the sender's log"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady
-       means that the sender leads, has reproduced a full state digest and reaches the gateways. -->
+       means that the sender leads, has reproduced a full state digest and reaches the gateways, and that it and a
+       majority have no ReadinessDefect. -->
   <sbe:message name="CandidateReport" id="211">
     <field name="announcementId" id="1" type="int64"/>
     <field name="neededEpoch" id="2" type="int64"/>
@@ -206,6 +225,8 @@
     <field name="isReady" id="5" type="Flag"/>
     <field name="isActive" id="6" type="Flag"/>
     <field name="hash" id="7" type="Bytes32"/>
+    <field name="witnessedTerm" id="20" type="OptionalInt64" sinceVersion="3"/>
+    <field name="witnessedIndex" id="21" type="OptionalInt64" sinceVersion="3" description="Of the latest entry of the source's log that a shard has confirmed to the sender"/>
   </sbe:message>
   <!-- A new streamId starts an export at fromPosition (0: stops it). A repeated one only raises byteLimit, the total of
        entry bytes after which the source pauses. -->

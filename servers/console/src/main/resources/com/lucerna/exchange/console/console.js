@@ -20,6 +20,8 @@ const STATE_CLASSES = {
   UNREACHABLE: "bad",
   NOT_READY: "bad",
   DIVERGED: "bad",
+  DEGRADED: "bad",
+  SUPERSEDED: "bad",
 };
 
 const marketSelect = /** @type {HTMLSelectElement} */ (getElement("market"));

@@ -105,6 +105,7 @@ final class ConsensusAgent implements Agent {
         parts.electability.checkGateways(nowNs);
         parts.fitness.sampleFitness(!parts.logSpace.isClosedToNewOrders(), nowNs);
         parts.peerProtocol.sendStatusIfDue(nowNs);
+        parts.commitSender.sendCommitIfDue(nowNs);
         if (parts.importer != null) {
             parts.importer.maintainLinks(nowNs);
         }

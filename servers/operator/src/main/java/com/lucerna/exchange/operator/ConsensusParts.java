@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator;
 
+import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftCore;
 import com.lucerna.exchange.consensus.RaftLog;
@@ -8,7 +9,9 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.execution.Pipeline;
 import com.lucerna.exchange.operator.execution.PrefetchHints;
+import com.lucerna.exchange.operator.handoff.CandidateHealth;
 import com.lucerna.exchange.operator.handoff.CandidateLinks;
+import com.lucerna.exchange.operator.handoff.CommitSender;
 import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
 import com.lucerna.exchange.operator.leadership.FitnessMonitor;
@@ -52,6 +55,8 @@ final class ConsensusParts {
     final CandidateLinks candidates;
     final HandoffCoordinator coordinator;
     final @Nullable LogImporter importer;
+    final CandidateHealth candidateHealth;
+    final CommitSender commitSender;
     final SnapshotService snapshots;
     final Network network;
     final OrderNetworks orderNetworks;
@@ -81,6 +86,7 @@ final class ConsensusParts {
             Pipeline pipeline,
             SnapshotService snapshots,
             RegistryFeed registry,
+            SigningKey signingKey,
             AtomicBoolean isLogSpaceLow) {
         this.orderNetworks = orderNetworks;
         this.pipeline = pipeline;
@@ -118,16 +124,28 @@ final class ConsensusParts {
                 engineDecorator);
         appender = new LogAppender(spec, raft, replica, runtime.metrics());
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
-        importer = spec.sourceCluster() == null
-                ? null
-                : new LogImporter(
-                        spec, spec.sourceCluster(), network, clock, replica, restorer, appender, snapshots, gateways);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
         witnesses = new CommitWitnesses(spec, raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
         fitness = new FitnessMonitor(spec, raft, gateways, appender::getDoneBytes, clock.nanoTime());
         orderPort =
                 new OrderPort(spec, raft, sequencer, witnesses, gateways, coordinator::requestAbort, clock.nanoTime());
+        candidateHealth = new CandidateHealth(spec, raft, replica, restorer, snapshots, logSpace, clock.nanoTime());
+        importer = spec.sourceCluster() == null
+                ? null
+                : new LogImporter(
+                        spec,
+                        spec.sourceCluster(),
+                        network,
+                        clock,
+                        replica,
+                        restorer,
+                        appender,
+                        snapshots,
+                        gateways,
+                        candidateHealth,
+                        orderPort);
+        commitSender = new CommitSender(spec, signingKey, raft, replica, witnesses, candidates, orderPort);
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));
         electability = new Electability(spec, raft, replica, orderPort, clock.nanoTime());

@@ -68,7 +68,16 @@ public final class OperatorNode {
                 createOrderNetwork(runtime, AgentRole.ORDER_PORT),
                 createOrderNetwork(runtime, AgentRole.SECOND_ORDER_PORT));
         consensus = new ConsensusParts(
-                spec, runtime, log, engineDecorator, orderNetworks, pipeline, snapshots, registry, isLogSpaceLow);
+                spec,
+                runtime,
+                log,
+                engineDecorator,
+                orderNetworks,
+                pipeline,
+                snapshots,
+                registry,
+                checkpoints.signingKey(),
+                isLogSpaceLow);
         var feed = new FeedAgent(
                 spec,
                 runtime.networkFactory().apply(AgentRole.FEED),

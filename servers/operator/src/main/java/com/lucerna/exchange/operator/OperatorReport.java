@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -110,6 +111,9 @@ public record OperatorReport(
      * @param hasReproducedDigest in a new cluster, whether this operator has computed a digest that the old one signed
      * @param missingShardCount in a new cluster, the further gateway shards that this operator must reach to take over
      * @param canShutDown in a retired cluster, whether its successor and the registry have all that they need
+     * @param hasDiverged in a new cluster, whether this operator has diverged, before its last start too
+     * @param readinessDefects in a new cluster, why it could not take over under this operator's lead, as sentences
+     * @param unusableGenerations the new clusters from which one of this operator's gateway shards gets no orders or no feeds
      */
     public record Handoff(
             HandoffPhase phase,
@@ -122,7 +126,16 @@ public record OperatorReport(
             long importLagMs,
             boolean hasReproducedDigest,
             int missingShardCount,
-            boolean canShutDown) {}
+            boolean canShutDown,
+            boolean hasDiverged,
+            List<String> readinessDefects,
+            List<Integer> unusableGenerations) {
+        public Handoff {
+            // The report of an earlier release lacks these fields.
+            readinessDefects = List.copyOf(Objects.requireNonNullElse(readinessDefects, List.of()));
+            unusableGenerations = List.copyOf(Objects.requireNonNullElse(unusableGenerations, List.of()));
+        }
+    }
 
     public static OperatorReport fromJson(String json) {
         return Json.MAPPER.readValue(json, OperatorReport.class);

@@ -150,7 +150,10 @@ final class OperatorReporter {
                 consensus.coordinator.isSuccessorConfirmed(spec.getGeneration())
                         || (state.getGeneration() > spec.getGeneration()
                                 && isSuccessorActive
-                                && registeredEpoch >= handoffEpoch - 1));
+                                && registeredEpoch >= handoffEpoch - 1),
+                isImporting && consensus.candidateHealth.hasDiverged(),
+                isImporting ? consensus.candidateHealth.listBlockingDefects() : List.of(),
+                consensus.candidates.listUnusableGenerations());
     }
 
     private List<String> listAlarms() {
@@ -170,6 +173,15 @@ final class OperatorReporter {
         }
         if (consensus.restorer.getDivergenceCount() > 0) {
             alarms.add("This operator diverged: " + consensus.restorer.getLastDivergence());
+        }
+        if (consensus.restorer.getDivergenceCount() == 0
+                && !replica.getControlEntries().isActivated()
+                && consensus.importer != null
+                && consensus.snapshots.hasDivergenceEvidence()) {
+            alarms.add("This operator diverged before its last start; see the evidence files beside its snapshots.");
+        }
+        if (replica.getControlEntries().isSuspended()) {
+            alarms.add("A server says that a later cluster is active; this operator waits for the registry's answer.");
         }
         for (int peerId : consensus.verifier.listDisagreeingOperators()) {
             alarms.add("Operator id=" + peerId + " reports another output hash.");

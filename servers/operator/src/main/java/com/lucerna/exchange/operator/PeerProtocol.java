@@ -61,6 +61,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .clockStepMs(parts.logClock.getStepMs())
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
+                .defectMask(parts.importer == null ? 0 : parts.candidateHealth.getOwnMask(parts.clock.nanoTime()))
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -117,6 +118,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                         status.serviceDelayNs(),
                         status.failedDelayNs()),
                 parts.clock.nanoTime());
+        parts.candidateHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {
             parts.peers.sendMessage(
                     peerId, parts.peers.beginMessage(probeEncoder).probeId(status.probeId()));
@@ -147,6 +149,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     @Override
     public void onClosed(int peerId) {
         parts.fitness.resetPeer(peerId);
+        parts.candidateHealth.resetPeer(peerId);
         parts.raft.onLinkClosed(peerId);
     }
 }

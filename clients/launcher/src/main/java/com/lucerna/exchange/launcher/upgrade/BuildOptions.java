@@ -42,9 +42,15 @@ final class BuildOptions {
     }
 
     int getRulesVersion() throws InterruptedException {
-        if (rulesVersion != null) {
-            return rulesVersion;
-        }
+        return rulesVersion != null ? rulesVersion : readNewestRulesVersion();
+    }
+
+    /** Every release has raised the rules version. */
+    boolean isEarlierRelease() throws InterruptedException {
+        return readNewestRulesVersion() < RulesVersion.CURRENT;
+    }
+
+    private int readNewestRulesVersion() throws InterruptedException {
         if (distribution == null) {
             return RulesVersion.CURRENT;
         }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.AdminRequestSender;
@@ -84,6 +85,7 @@ public final class Upgrade {
 
     ClusterConfig createCandidate(List<String> hosts, int rulesVersion, Provisioner provisioner) {
         int activeGeneration = findActiveGeneration();
+        checkNoHandoffPending(activeGeneration);
         int activeRulesVersion = deployment.loadCluster(activeGeneration).rulesVersion();
         if (rulesVersion < activeRulesVersion - 1) {
             throw new UserInputException(
@@ -91,6 +93,20 @@ public final class Upgrade {
                             + activeRulesVersion + "; go back one release at a time");
         }
         return DeploymentBuilder.addGeneration(deployment, hosts, activeGeneration, rulesVersion, provisioner);
+    }
+
+    /** A cluster follows the one that was active at its creation, so one created during a handoff could never take over. */
+    private void checkNoHandoffPending(int activeGeneration) {
+        ClusterHistory history = readHistory();
+        int nextGeneration = history.findPending()
+                .map(record -> record.announcement().cluster())
+                .orElseGet(history::getConfirmedCluster)
+                .generation();
+        if (nextGeneration > activeGeneration) {
+            throw new UserInputException("the handoff to generation=" + nextGeneration
+                    + " is announced; when 'lucerna upgrade status' shows COMPLETE, run 'lucerna upgrade retire' and"
+                    + " restart the gateways and the registry, or cancel it with 'lucerna upgrade abort'");
+        }
     }
 
     /** Creates a cluster on this machine under this release's rules, starts it, and returns its generation. */
@@ -111,10 +127,16 @@ public final class Upgrade {
         if (candidate.sourceGeneration() == 0) {
             throw new UserInputException("generation=" + generation + " is the first cluster, not an upgrade");
         }
-        UpgradeStatus status = UpgradeStatus.fromReports(
-                candidate,
-                readReports(Node.listOperators(deployment, candidate.sourceGeneration()), StatusClient.POLL_TIMEOUT),
-                readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT));
+        List<OperatorReport> blue =
+                readReports(Node.listOperators(deployment, candidate.sourceGeneration()), StatusClient.POLL_TIMEOUT);
+        List<OperatorReport> green = readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT);
+        UpgradeStatus status = UpgradeStatus.fromReports(candidate, blue, green);
+        // Release 0.1.0 reports no service and no history id, so the gateways of a restored exchange refuse it.
+        if (status.isReadyForAnnouncement()
+                && green.stream().anyMatch(report -> report.service() == null)
+                && ExchangeHistory.loadHistory(deployment).historyId() != 0) {
+            return status.withStage(UpgradeStatus.Stage.AWAITING_GATEWAYS);
+        }
         return status.isReadyForAnnouncement() && FirstArchive.isAwaited(cluster, candidate.sourceGeneration())
                 ? status.withStage(UpgradeStatus.Stage.AWAITING_ARCHIVE)
                 : status;
@@ -318,6 +340,10 @@ public final class Upgrade {
     /** Restarts the archives and gateways on this machine under another build, one at a time. */
     public void restartGateways(JavaLauncher launcher) {
         Node.listArchives(deployment).forEach(archive -> restartNode(archive, launcher));
+        restartGatewaysOnly(launcher);
+    }
+
+    void restartGatewaysOnly(JavaLauncher launcher) {
         Node.listGateways(deployment).forEach(gateway -> restartNode(gateway, launcher));
     }
 

@@ -44,14 +44,24 @@ public final class UpgradeCommand implements Subcommand {
         LocalCluster cluster = attachCluster(deployment);
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .upgradeOperators(build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
-        if (cluster.getDeployment().exchange().gateways().size() > 1) {
-            new Upgrade(cluster).restartGateways(build.createLauncher());
-            System.out.println("Restarted the gateways.");
-        } else {
+        boolean isEarlierRelease = build.isEarlierRelease();
+        if (cluster.getDeployment().exchange().gateways().size() == 1) {
             System.out.println("The only gateway keeps its release, because restarting it would interrupt clients.");
+        } else {
+            if (isEarlierRelease) {
+                new Upgrade(cluster).restartGatewaysOnly(build.createLauncher());
+            } else {
+                new Upgrade(cluster).restartGateways(build.createLauncher());
+            }
+            System.out.println("Restarted the gateways.");
         }
-        new Upgrade(cluster).restartNode(Node.REGISTRY, build.createLauncher());
-        System.out.println("Restarted the registry.");
+        if (isEarlierRelease) {
+            System.out.println(
+                    "The registry and the archives keep their release, whose files an earlier one cannot read.");
+        } else {
+            new Upgrade(cluster).restartNode(Node.REGISTRY, build.createLauncher());
+            System.out.println("Restarted the registry.");
+        }
         System.out.println("Generation " + generation + " is active.");
     }
 

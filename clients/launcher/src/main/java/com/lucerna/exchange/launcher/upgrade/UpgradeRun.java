@@ -73,7 +73,9 @@ public final class UpgradeRun {
                 return status;
             }
             Node.listOperators(cluster.getDeployment(), generation).forEach(cluster::checkRunning);
-            if (status.stage() == UpgradeStatus.Stage.DIVERGED || System.nanoTime() - startNs > timeout.toNanos()) {
+            if (status.stage() == UpgradeStatus.Stage.DIVERGED
+                    || status.stage() == UpgradeStatus.Stage.SUPERSEDED
+                    || System.nanoTime() - startNs > timeout.toNanos()) {
                 throw new UserInputException("the upgrade stopped at " + status.describe());
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());

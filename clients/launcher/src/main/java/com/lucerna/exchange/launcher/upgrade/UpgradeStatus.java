@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.state.HandoffPhase;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The progress of the upgrade to one cluster.
@@ -15,7 +16,7 @@ import java.util.Optional;
  * @param handoffEpoch the first epoch of the new cluster, once announced; otherwise 0
  * @param lagMs how far the new cluster's leader is behind, in log time; -1 if unknown
  * @param catchUpEstimateS the time until that lag is gone at the present rates; -1 if unknown or never
- * @param detail the reason for an abort or a divergence, or an empty string
+ * @param detail the reason for an abort, a divergence or the stage DEGRADED, or an empty string
  */
 public record UpgradeStatus(
         int oldGeneration,
@@ -41,6 +42,10 @@ public record UpgradeStatus(
         AWAITING_DIGEST,
         /** It computes other results than the old cluster. */
         DIVERGED,
+        /** Its leader, or too many of its operators, could not take orders or save a checkpoint. */
+        DEGRADED,
+        /** Another cluster has taken over from the old one, so this one never can. */
+        SUPERSEDED,
         /** It reaches fewer gateways than the old cluster does, so it could not serve their clients. */
         AWAITING_GATEWAYS,
         /** No archive indexes the log yet, which an upgrade from release 0.1.0 needs. */
@@ -64,7 +69,7 @@ public record UpgradeStatus(
                 .or(() -> greenLeader)
                 .map(OperatorReport::handoff)
                 .filter(announced -> announced.generation() == candidate.generation());
-        long lagMs = greenLeader.map(report -> report.handoff().importLagMs()).orElse(-1L);
+        long lagMs = greenLeader.map(report -> getLagMs(report, blueLeader)).orElse(-1L);
         long replayRate = getRate(greenLeader);
         long liveRate = getRate(blueLeader);
         String divergence = green.stream()
@@ -73,8 +78,13 @@ public record UpgradeStatus(
                 .findFirst()
                 .orElse("");
         HandoffPhase phase = handoff.map(OperatorReport.Handoff::phase).orElse(HandoffPhase.NONE);
-        Stage stage =
-                getStage(phase, blue, green, greenLeader, candidate.operators().size());
+        Stage stage = getStage(candidate, phase, lagMs, blue, green, greenLeader);
+        String detail = divergence;
+        if (stage == Stage.DEGRADED) {
+            detail = String.join(" ", greenLeader.orElseThrow().handoff().readinessDefects());
+        } else if (phase == HandoffPhase.ABORTED && divergence.isEmpty()) {
+            detail = "the handoff was ABORTED: " + handoff.orElseThrow().abortReason();
+        }
         return new UpgradeStatus(
                 candidate.sourceGeneration(),
                 candidate.generation(),
@@ -89,17 +99,25 @@ public record UpgradeStatus(
                 replayRate,
                 liveRate,
                 estimateCatchUpS(lagMs, replayRate, liveRate),
-                phase == HandoffPhase.ABORTED && divergence.isEmpty()
-                        ? "the handoff was ABORTED: " + handoff.orElseThrow().abortReason()
-                        : divergence);
+                detail);
+    }
+
+    /** The new cluster's own figure is too low if it is cut off, and runs a release that does not allow for that. */
+    private static long getLagMs(OperatorReport greenLeader, Optional<OperatorReport> blueLeader) {
+        long importLagMs = greenLeader.handoff().importLagMs();
+        long blueTimeMs = blueLeader.map(report -> report.execution().timeMs()).orElse(0L);
+        return importLagMs < 0
+                ? -1
+                : Math.max(importLagMs, blueTimeMs - greenLeader.execution().timeMs());
     }
 
     private static Stage getStage(
+            ClusterConfig candidate,
             HandoffPhase phase,
+            long lagMs,
             List<OperatorReport> blue,
             List<OperatorReport> green,
-            Optional<OperatorReport> greenLeader,
-            int operatorCount) {
+            Optional<OperatorReport> greenLeader) {
         if (phase == HandoffPhase.COMMITTED || green.stream().anyMatch(OperatorReport::isActiveCluster)) {
             boolean isComplete =
                     blue.stream().anyMatch(report -> report.handoff().canShutDown())
@@ -109,11 +127,14 @@ public record UpgradeStatus(
         if (phase.isPending()) {
             return Stage.ANNOUNCED;
         }
+        if (Stream.concat(blue.stream(), green.stream()).anyMatch(report -> hasOtherSuccessor(report, candidate))) {
+            return Stage.SUPERSEDED;
+        }
         OperatorReport.Handoff progress =
                 greenLeader.map(OperatorReport::handoff).orElse(null);
         long divergedCount = green.stream().filter(UpgradeStatus::hasDiverged).count();
         // The operators require a leader and a majority that have never diverged.
-        if (2 * divergedCount >= operatorCount
+        if (2 * divergedCount >= candidate.operators().size()
                 || greenLeader.filter(UpgradeStatus::hasDiverged).isPresent()
                 || (divergedCount > 0 && (progress == null || !progress.hasReproducedDigest()))) {
             return Stage.DIVERGED;
@@ -121,11 +142,19 @@ public record UpgradeStatus(
         if (progress == null || progress.importLagMs() < 0) {
             return Stage.LOADING;
         }
-        if (progress.importLagMs() > MAX_LAG_MS) {
+        if (!progress.readinessDefects().isEmpty()) {
+            return Stage.DEGRADED;
+        }
+        if (lagMs > MAX_LAG_MS) {
             return Stage.CATCHING_UP;
         }
         if (!progress.hasReproducedDigest()) {
             return Stage.AWAITING_DIGEST;
+        }
+        if (selectLeader(blue)
+                .filter(report -> report.handoff().unusableGenerations().contains(candidate.generation()))
+                .isPresent()) {
+            return Stage.AWAITING_GATEWAYS;
         }
         // Gateways of release 0.1.0 disconnect from an aborted cluster until it is announced again.
         if (progress.missingShardCount() > 0 && phase != HandoffPhase.ABORTED) {
@@ -135,7 +164,15 @@ public record UpgradeStatus(
     }
 
     private static boolean hasDiverged(OperatorReport report) {
-        return report.execution().divergenceCount() > 0;
+        return report.execution().divergenceCount() > 0 || report.handoff().hasDiverged();
+    }
+
+    private static boolean hasOtherSuccessor(OperatorReport report, ClusterConfig candidate) {
+        int successorGeneration = report.handoff().phase() == HandoffPhase.COMMITTED
+                        && report.handoff().generation() > candidate.sourceGeneration()
+                ? report.handoff().generation()
+                : report.snapshots().successorGeneration();
+        return successorGeneration != 0 && successorGeneration != candidate.generation();
     }
 
     /** The announcement of a further cluster replaces the operator's own handoff, and requires such a checkpoint. */
@@ -199,11 +236,13 @@ public record UpgradeStatus(
                                 livePerSecond,
                                 catchUpEstimateS < 0 ? "unknown" : catchUpEstimateS);
             case AWAITING_DIGEST -> " (ready soon after the present epoch ends)";
-            case AWAITING_GATEWAYS -> " (gateways cannot reach the order ports of the new cluster)";
+            case AWAITING_GATEWAYS -> " (gateways cannot use the order or feed ports of the new cluster)";
+            case SUPERSEDED ->
+                " (another cluster has taken over; run 'lucerna upgrade retire --generation " + newGeneration + "')";
             case AWAITING_ARCHIVE ->
                 " (no archive indexes the log yet; add one if there is none, or fills would be lost)";
             case ANNOUNCED, HANDED_OFF, COMPLETE -> handoffEpoch == 0 ? "" : " handoffEpoch=" + handoffEpoch;
-            case LOADING, DIVERGED, READY, ABORTED -> "";
+            case LOADING, DIVERGED, DEGRADED, READY, ABORTED -> "";
         };
         return "generation %d -> %d: %s epoch=%d%s %s"
                 .formatted(oldGeneration, newGeneration, stage, epoch, progress, detail)

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.lucerna.exchange.protocol.sbe.CommitNoticeDecoder;
+import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
+import com.lucerna.exchange.protocol.sbe.CommitProofRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
@@ -51,6 +53,8 @@ public final class ClusterLinks {
     private final ClusterDirectory directory;
     private final Witness witness;
     private final LeaderLiveness liveness;
+    private final StandbyProbes standbyProbes;
+    private final CommitProofRelay commitProofs = new CommitProofRelay();
     private final Listener listener;
     private final OperatorLink.Handler handler = new Handler();
     private final OutputsDecoder outputsDecoder = new OutputsDecoder();
@@ -80,6 +84,7 @@ public final class ClusterLinks {
         this.context = context;
         this.directory = directory;
         this.listener = listener;
+        standbyProbes = new StandbyProbes(context);
         long nowNs = context.clock().nanoTime();
         witness = new Witness(store);
         liveness = new LeaderLiveness(context.clock());
@@ -245,6 +250,8 @@ public final class ClusterLinks {
                 clusters = List.copyOf(latestClusters);
                 updateOperators();
             }
+            int unusableMask = generation == 0 ? 0 : standbyProbes.probeClusters(operators, generation, nowNs);
+            operators.forEach(operator -> operator.orderLink().setUnusableMask(unusableMask));
         }
         if (nowNs - nextLagSampleNs >= 0) {
             nextLagSampleNs = nowNs + LAG_SAMPLE_INTERVAL_NS;
@@ -388,6 +395,12 @@ public final class ClusterLinks {
                     onCommitNotice(source, wrapDecoder(new CommitNoticeDecoder(), buffer, offset));
                 case WitnessRequestDecoder.TEMPLATE_ID ->
                     onWitnessRequest(source, wrapDecoder(new WitnessRequestDecoder(), buffer, offset));
+                case CommitProofDecoder.TEMPLATE_ID -> commitProofs.storeProof(source, buffer, offset);
+                case CommitProofRequestDecoder.TEMPLATE_ID ->
+                    commitProofs.sendProofs(
+                            source,
+                            wrapDecoder(new CommitProofRequestDecoder(), buffer, offset)
+                                    .generation());
                 default -> {
                     // A later operator release may send messages that this gateway does not need.
                 }

@@ -90,6 +90,7 @@ public final class OperatorLink {
     private long term;
     private long verifiedPosition;
     private long timeMs;
+    private int unusableMask;
 
     public OperatorLink(Context context, InetSocketAddress address, PeerIdentity identity, Handler handler) {
         this.context = context;
@@ -228,6 +229,11 @@ public final class OperatorLink {
         return verifiedPosition;
     }
 
+    /** Sets the {@code unusableMask} of further probe replies. */
+    void setUnusableMask(int mask) {
+        unusableMask = mask;
+    }
+
     boolean isElected() {
         return isElected;
     }
@@ -246,7 +252,7 @@ public final class OperatorLink {
         isElected = status.isElected() == Flag.YES;
         isControlLinkOffered = status.probeId() != 0;
         if (status.probeId() != 0) {
-            send(begin(probeEncoder).probeId(status.probeId()));
+            send(begin(probeEncoder).probeId(status.probeId()).unusableMask(unusableMask));
             flush();
         }
         reconnectDelayNs = MIN_RECONNECT_DELAY_NS;

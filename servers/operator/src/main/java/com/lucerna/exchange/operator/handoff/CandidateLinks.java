@@ -69,6 +69,9 @@ public final class CandidateLinks extends FrameListener {
     private final ArchiveReportDecoder archiveReportDecoder = new ArchiveReportDecoder();
     private final ArchivePin archivePin = new ArchivePin();
     private int activeSuccessor;
+    private long noticeTerm;
+    private long noticeIndex;
+    private @Nullable CandidateProgress witnessReport;
 
     public CandidateLinks(OperatorSpec spec, RaftLog log, Replica replica, GatewayReach gateways, NanoClock clock) {
         this.log = log;
@@ -96,7 +99,9 @@ public final class CandidateLinks extends FrameListener {
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))
-                        .reachedShardCount(gateways.getStableCount());
+                        .reachedShardCount(gateways.getStableCount())
+                        .noticeTerm(noticeTerm)
+                        .noticeIndex(noticeIndex);
                 writer.send(candidate.link, statusEncoder);
             }
             candidate.link.flush();
@@ -122,7 +127,34 @@ public final class CandidateLinks extends FrameListener {
         return archivePin;
     }
 
-    /** Returns the most advanced report that declares the announced cluster ready for this very announcement. */
+    /** Asks the candidates, in each further status, to have a gateway witness this committed entry. Index 0 ends that. */
+    void requestWitness(long term, long logIndex) {
+        noticeTerm = term;
+        noticeIndex = logIndex;
+    }
+
+    /** Returns the successor's report of a witness for the requested entry, if one has arrived since the last call. */
+    @Nullable
+    CandidateProgress pollWitnessReport() {
+        CandidateProgress report = witnessReport;
+        witnessReport = null;
+        return report;
+    }
+
+    /** Returns the connected candidate generations that a shard of this operator could not use. */
+    public List<Integer> listUnusableGenerations() {
+        return candidates.stream()
+                .filter(candidate -> !candidate.isArchive())
+                .map(candidate -> candidate.progress.generation)
+                .filter(gateways::hasStableObjector)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Returns the most advanced report that declares the announced cluster ready for this very announcement. There is none
+     * while a shard could not use that cluster, which may run a release that does not check this itself.
+     */
     @Nullable
     CandidateProgress findReadyReport(HandoffPlan plan) {
         CandidateProgress best = null;
@@ -135,10 +167,10 @@ public final class CandidateLinks extends FrameListener {
                 best = progress;
             }
         }
-        return best;
+        return best == null || gateways.hasStableObjector(plan.generation()) ? null : best;
     }
 
-    /** Returns the highest generation that has reported a verified COMMIT in its own log, or 0. */
+    /** Returns the successor in this log once it has reported a verified COMMIT in its own, or 0. */
     public int getActiveSuccessor() {
         return activeSuccessor;
     }
@@ -164,14 +196,20 @@ public final class CandidateLinks extends FrameListener {
             case ArchiveReportDecoder.TEMPLATE_ID ->
                 archivePin.recordArchivedPosition(
                         frame.decode(archiveReportDecoder).archivedPosition());
-            case CandidateReportDecoder.TEMPLATE_ID -> {
-                candidate.progress.copyFrom(frame.decode(reportDecoder));
-                if (candidate.progress.isActive) {
-                    activeSuccessor = Math.max(activeSuccessor, candidate.progress.generation);
-                }
-            }
+            case CandidateReportDecoder.TEMPLATE_ID -> applyReport(candidate.progress, frame.decode(reportDecoder));
             case ExportRequestDecoder.TEMPLATE_ID -> updateExport(candidate, frame.decode(requestDecoder));
             default -> throw frame.createUnexpectedError();
+        }
+    }
+
+    private void applyReport(CandidateProgress progress, CandidateReportDecoder report) {
+        progress.copyFrom(report);
+        if (progress.isActive) {
+            replica.getControlEntries().recordSuccessorClaim(progress.generation);
+        }
+        if (progress.generation == replica.getSubmittedState().getGeneration()) {
+            activeSuccessor = progress.isActive ? progress.generation : activeSuccessor;
+            witnessReport = noticeIndex > 0 && progress.witnessedTerm == noticeTerm ? progress : witnessReport;
         }
     }
 

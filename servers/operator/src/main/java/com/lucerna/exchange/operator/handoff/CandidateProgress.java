@@ -12,6 +12,8 @@ final class CandidateProgress {
     long neededEpoch;
     long verifiedPosition;
     long verifiedTimeMs;
+    long witnessedTerm;
+    long witnessedIndex;
     boolean isReady;
     boolean isActive;
 
@@ -24,6 +26,8 @@ final class CandidateProgress {
         neededEpoch = report.neededEpoch();
         verifiedPosition = report.verifiedPosition();
         verifiedTimeMs = report.verifiedTimeMs();
+        witnessedTerm = report.witnessedTerm();
+        witnessedIndex = report.witnessedIndex();
         isReady = report.isReady() == Flag.YES;
         isActive = report.isActive() == Flag.YES;
         report.getHash(hash, 0, hash.length);

@@ -6,7 +6,6 @@ import com.lucerna.exchange.operator.replica.ControlEntries;
 import com.lucerna.exchange.operator.replica.ExecutionProgress;
 import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
-import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
@@ -27,7 +26,7 @@ public final class CandidateReporter {
     private final ControlEntries controlEntries;
     private final OutputHasher hasher;
     private final ExecutionProgress progress;
-    private final StateRestorer restorer;
+    private final CandidateHealth health;
     private final LogAppender appender;
     private final SnapshotService snapshots;
     private final GatewayReach gateways;
@@ -37,11 +36,13 @@ public final class CandidateReporter {
     private long lastReportNs;
     private long reportedPosition;
     private boolean isActivationReported;
+    private long witnessedTerm;
+    private long witnessedIndex;
 
     public CandidateReporter(
             OperatorSpec spec,
             Replica replica,
-            StateRestorer restorer,
+            CandidateHealth health,
             LogAppender appender,
             SnapshotService snapshots,
             GatewayReach gateways,
@@ -51,7 +52,7 @@ public final class CandidateReporter {
         this.controlEntries = replica.getControlEntries();
         this.hasher = replica.getHasher();
         this.progress = replica.getProgress();
-        this.restorer = restorer;
+        this.health = health;
         this.appender = appender;
         this.snapshots = snapshots;
         this.gateways = gateways;
@@ -62,11 +63,6 @@ public final class CandidateReporter {
     /** Returns whether this operator's engine has computed, since its last restore, a digest that blue certified. */
     public boolean hasReproducedDigest() {
         return replica.isLoaded() && snapshots.getStatus().reproducedEpoch() > replica.getBaseEpoch();
-    }
-
-    /** A build that is wrong for rare inputs reproduces later digests, so a divergence counts until the process ends. */
-    boolean hasDiverged() {
-        return restorer.getDivergenceCount() > 0;
     }
 
     /**
@@ -83,17 +79,27 @@ public final class CandidateReporter {
         }
     }
 
+    /** Records the latest entry of blue's log that a gateway has witnessed, and makes a report of a new one due. */
+    void recordWitnessedEntry(long term, long logIndex) {
+        if (term > witnessedTerm || (term == witnessedTerm && logIndex > witnessedIndex)) {
+            witnessedTerm = term;
+            witnessedIndex = logIndex;
+            lastReportNs -= INTERVAL_NS;
+        }
+    }
+
     void setSourceShardCount(int shardCount) {
         sourceShardCount = shardCount;
     }
 
     /**
-     * Returns how many fewer gateway shards this operator reaches than blue's leader does. If that one names none, as in the
+     * Returns how many fewer gateway shards could use this cluster than blue's leader reaches. If that one names none, as in the
      * first release, half of the configured shards are required.
      */
     int getMissingShardCount() {
         int requiredCount = sourceShardCount > 0 ? sourceShardCount : Math.ceilDiv(gateways.getConfiguredCount(), 2);
-        return Math.max(0, requiredCount - gateways.getReachedCount());
+        return Math.max(
+                0, requiredCount - gateways.getReachedCount() + gateways.countReachedObjectors(spec.getGeneration()));
     }
 
     /** Returns whether a handoff to this cluster is pending and this operator's report can decide it. */
@@ -124,13 +130,15 @@ public final class CandidateReporter {
                 .verifiedTimeMs(progress.getVerifiedTimeMs())
                 .isReady(FrameWriter.toFlag(isReady()))
                 .isActive(FrameWriter.toFlag(isActivationReported))
+                .witnessedTerm(witnessedTerm)
+                .witnessedIndex(witnessedIndex)
                 .putHash(hash, 0, hash.length);
     }
 
     private boolean isReady() {
         return appender.isReady()
                 && hasReproducedDigest()
-                && !hasDiverged()
+                && health.canServeAsLeader()
                 && getMissingShardCount() == 0
                 && hasher.getHistory().contains(progress.getVerifiedIndex());
     }

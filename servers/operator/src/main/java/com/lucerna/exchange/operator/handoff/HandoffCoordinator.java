@@ -44,6 +44,7 @@ public final class HandoffCoordinator implements EpochEnder {
     private final RegistryFeed registry;
     private final SnapshotService snapshots;
     private final NanoClock clock;
+    private final SuccessorClaims successorClaims;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + HandoffPlan.ENCODED_BYTES]);
     private long cancelledId;
     private long sealTerm = -1;
@@ -80,6 +81,7 @@ public final class HandoffCoordinator implements EpochEnder {
         this.registry = registry;
         this.snapshots = snapshots;
         this.clock = clock;
+        successorClaims = new SuccessorClaims(raft, replica, registry);
     }
 
     /** Records the administrator's request to abort. It has no effect once the handoff has an outcome. */
@@ -89,8 +91,7 @@ public final class HandoffCoordinator implements EpochEnder {
 
     /** On the active leader, appends the ANNOUNCE, COMMIT or ABORT that is due, and returns whether it did. */
     public boolean advanceHandoff(long nowNs) {
-        controlEntries.observeActiveGeneration(
-                Math.max(candidates.getActiveSuccessor(), registry.getConfirmedGeneration()));
+        successorClaims.judgeClaims();
         controlEntries.observeActiveGeneration(snapshots.getStatus().successorGeneration());
         observeLag();
         if (!appender.isActiveLeader()) {
@@ -192,7 +193,7 @@ public final class HandoffCoordinator implements EpochEnder {
                 return appendSeal(timeMs, lagMs);
             }
             String reason = lagMs == NO_REPORT
-                    ? "the new cluster has no leader that reproduced a state digest and reaches the gateways"
+                    ? "the new cluster has no leader that reproduced a state digest, reaches the gateways and has disk space"
                     : "the new cluster's lagMs=" + lagMs + " had not stayed under " + settings.handoffMaxLagMs();
             if (!appendAbort(reason)) {
                 return false;
@@ -221,6 +222,7 @@ public final class HandoffCoordinator implements EpochEnder {
                 && raft.isRecovered()
                 && controlEntries.isActivated()
                 && !controlEntries.isRetired()
+                && !controlEntries.isSuspended()
                 && controlEntries.isPhaseFinal()
                 && replica.getSubmittedState().isAborted(announced.announcementId())) {
             snapshots.certifyAbort(announced.announcementId());

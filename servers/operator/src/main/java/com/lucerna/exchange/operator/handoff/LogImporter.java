@@ -9,6 +9,7 @@ import com.lucerna.exchange.operator.replica.OutputHasher;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
+import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
@@ -90,6 +91,8 @@ public final class LogImporter implements OperatorLink.Handler {
     private final StateRestorer restorer;
     private final LogAppender appender;
     private final CandidateReporter reporter;
+    private final CandidateHealth health;
+    private final CommitReceiver commitReceiver;
     private final SnapshotService snapshots;
     private final Source[] sources;
     private final SourceRotation<Source> rotation = new SourceRotation<>();
@@ -121,7 +124,9 @@ public final class LogImporter implements OperatorLink.Handler {
             StateRestorer restorer,
             LogAppender appender,
             SnapshotService snapshots,
-            GatewayReach gateways) {
+            GatewayReach gateways,
+            CandidateHealth health,
+            OrderPort orderPort) {
         this.spec = spec;
         this.sourceCluster = sourceCluster;
         this.network = network;
@@ -133,7 +138,10 @@ public final class LogImporter implements OperatorLink.Handler {
         this.appender = appender;
         this.snapshots = snapshots;
         announcedStallTimeoutNs = TimeUnit.MILLISECONDS.toNanos(sourceCluster.electionTimeoutMs()) / 4;
-        reporter = new CandidateReporter(spec, replica, restorer, appender, snapshots, gateways, clock.nanoTime());
+        this.health = health;
+        reporter = new CandidateReporter(spec, replica, health, appender, snapshots, gateways, clock.nanoTime());
+        commitReceiver = new CommitReceiver(spec, sourceCluster, appender, orderPort, reporter);
+        orderPort.setHandoffFrameHandler(commitReceiver::onGatewayFrame);
         lastFullReachNs = clock.nanoTime() - REACH_REPORT_DELAY_NS;
         sources = new Source[sourceCluster.operators().size()];
         Arrays.setAll(
@@ -145,7 +153,7 @@ public final class LogImporter implements OperatorLink.Handler {
                 IntStream.range(0, BacklogDownload.CONNECTION_COUNT)
                         .mapToObj(i -> new RangeConnection(spec, sourceCluster, i % sources.length, appender, clock))
                         .toList(),
-                id -> sources[id].isLeader || getLagMs() < MIN_BACKLOG_MS ? 0 : sources[id].verifiedPosition,
+                id -> sources[id].isLeader || getKnownLagMs() < MIN_BACKLOG_MS ? 0 : sources[id].verifiedPosition,
                 spec.settings().importWindowBytes(),
                 clock.nanoTime());
     }
@@ -161,6 +169,9 @@ public final class LogImporter implements OperatorLink.Handler {
                         && (state.getPlan().generation() != spec.getGeneration()
                                 || snapshots.getStatus().registeredEpoch()
                                         >= state.getPlan().handoffEpoch()));
+        if (!controlEntries.isActivated()) {
+            health.handOverIfUnfit(nowNs);
+        }
         for (int id = 0; id < sources.length; id++) {
             OperatorLink connection = sources[id].connection;
             if (isFinished) {
@@ -193,6 +204,7 @@ public final class LogImporter implements OperatorLink.Handler {
             return 0;
         }
         reporter.checkActivation();
+        commitReceiver.importCommit(nowNs);
         if (isImporting()) {
             backlog.requestRanges(getNextPosition(), nowNs);
         } else if (backlog.isActive()) {
@@ -243,20 +255,26 @@ public final class LogImporter implements OperatorLink.Handler {
 
     /** Returns whether no source has sent anything for a while although a blue operator has more. */
     private boolean isStalled(ImportStream stream, long nowNs) {
-        boolean isMoreAvailable = false;
         boolean hasUnrequestedSource = false;
         for (Source source : sources) {
-            isMoreAvailable |= source.verifiedPosition >= stream.getNextPosition();
             hasUnrequestedSource |= !source.isRequested && source.canExport(stream.getNextPosition());
         }
-        if (!isMoreAvailable || !stream.isEmpty()) {
+        if (getHighestSourcePosition() < stream.getNextPosition() || !stream.isEmpty()) {
             lastProgressNs = nowNs;
         }
         boolean isUrgent = hasUnrequestedSource
                 && reporter.isDeciding()
-                && getLagMs() < spec.settings().handoffMaxLagMs() * 10L;
+                && getKnownLagMs() < spec.settings().handoffMaxLagMs() * 10L;
         return nowNs - lastProgressNs
                 > (isUrgent ? announcedStallTimeoutNs : rotation.scaleTimeoutNs(STALL_TIMEOUT_NS));
+    }
+
+    private long getHighestSourcePosition() {
+        long position = 0;
+        for (Source source : sources) {
+            position = Math.max(position, source.verifiedPosition);
+        }
+        return position;
     }
 
     /** Earlier requests stay open, because their replies may only be late. The first source that answers continues alone. */
@@ -311,8 +329,16 @@ public final class LogImporter implements OperatorLink.Handler {
         }
     }
 
-    /** Returns how far this operator's executed log time is behind blue's verified one; -1 if that is unknown. */
+    /** Returns how far this operator's executed log time may be behind blue's; -1 if that is unknown. */
     public long getLagMs() {
+        long knownLagMs = getKnownLagMs();
+        return knownLagMs < 0
+                ? -1
+                : knownLagMs + TimeUnit.NANOSECONDS.toMillis(health.getUnobservedNs(clock.nanoTime()));
+    }
+
+    /** The same, as far as blue has reported its verified log time. */
+    private long getKnownLagMs() {
         return sourceTimeMs == 0 || !replica.isLoaded()
                 ? -1
                 : Math.max(0, sourceTimeMs - hasher.getOutlook().getTimeMs());
@@ -326,7 +352,7 @@ public final class LogImporter implements OperatorLink.Handler {
     /** Returns whether this operator must send no output hash, so that only those that never diverged verify SEAL. */
     public boolean isWithholdingHashes() {
         ClusterState state = replica.getSubmittedState();
-        return reporter.hasDiverged()
+        return health.hasDiverged()
                 && state.getGeneration() < spec.getGeneration()
                 && state.getPhase() == HandoffPhase.SEALED;
     }
@@ -350,6 +376,10 @@ public final class LogImporter implements OperatorLink.Handler {
                     reporter.setSourceShardCount(status.reachedShardCount());
                 }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
+                health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());
+                if (status.noticeIndex() > 0) {
+                    commitReceiver.relayCommitNotice(status.noticeTerm(), status.noticeIndex());
+                }
             }
             case ExportedEntriesDecoder.TEMPLATE_ID -> {
                 ExportedEntriesDecoder entries = frame.decode(entriesDecoder);

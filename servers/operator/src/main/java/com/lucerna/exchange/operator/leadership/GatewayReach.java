@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.leadership;
 
 import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.protocol.GenerationMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class GatewayReach {
         private long lastUnreachedNs;
         private long lastReachedNs;
         private long lastControlReplyNs;
+        private int unusableMask;
 
         private Connection(long nowNs) {
             lastFrameNs = nowNs;
@@ -37,7 +39,8 @@ public final class GatewayReach {
             return probe.startProbe(clock.nanoTime());
         }
 
-        public void recordReply(long probeId) {
+        public void recordReply(long probeId, int newUnusableMask) {
+            unusableMask = newUnusableMask;
             probe.recordReply(probeId, clock.nanoTime());
         }
 
@@ -87,7 +90,7 @@ public final class GatewayReach {
         return connection;
     }
 
-    void sampleConnections(long nowNs) {
+    public void sampleConnections(long nowNs) {
         sampleNs = nowNs;
         reachedCount = 0;
         stableCount = 0;
@@ -123,6 +126,29 @@ public final class GatewayReach {
     /** Returns the shards that were reached throughout the last 400 ms. Other operators compare themselves with it. */
     public int getStableCount() {
         return stableCount;
+    }
+
+    /** Returns the number of reached shards that could not get orders and feeds from {@code generation}. */
+    public int countReachedObjectors(int generation) {
+        return countObjectors(generation, 0);
+    }
+
+    /** Returns whether one of those has been reached for 400 ms, and so has had the time to connect to that cluster. */
+    public boolean hasStableObjector(int generation) {
+        return countObjectors(generation, STABLE_NS) > 0;
+    }
+
+    private int countObjectors(int generation, long minReachedNs) {
+        int objectorCount = 0;
+        for (int i = 0; i < connections.size(); i++) {
+            Connection connection = connections.get(i);
+            if (connection.lastReachedNs == sampleNs
+                    && sampleNs - connection.lastUnreachedNs >= minReachedNs
+                    && GenerationMasks.containsGeneration(connection.unusableMask, generation)) {
+                objectorCount++;
+            }
+        }
+        return objectorCount;
     }
 
     long getMedianDelayNs() {

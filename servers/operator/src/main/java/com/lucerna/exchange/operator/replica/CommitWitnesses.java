@@ -117,7 +117,7 @@ public final class CommitWitnesses {
 
     /** Handles a shard's report of the latest entry of this cluster that it knows, and of the cluster that it follows. */
     public void onWitnessReply(long entryTerm, long entryIndex, int activeGeneration) {
-        controlEntries.observeActiveGeneration(activeGeneration);
+        controlEntries.recordSuccessorClaim(activeGeneration);
         long index = Math.min(entryIndex, raft.getCommitIndex());
         if (entryTerm == raft.getTerm() && isOfCurrentTerm(index)) {
             isWaiting = false;

@@ -18,6 +18,8 @@ public final class ControlEntries {
     private final SnapshotService snapshots;
     private int loggedGeneration;
     private int observedGeneration;
+    private int claimedGeneration;
+    private boolean isSuspended;
     private long lastControlIndex;
     private long lastHandoffIndex = Long.MAX_VALUE;
     private long activationIndex = Long.MAX_VALUE;
@@ -102,6 +104,10 @@ public final class ControlEntries {
         return lastControlIndex;
     }
 
+    public long getLastHandoffIndex() {
+        return lastHandoffIndex;
+    }
+
     /** Returns whether the last submitted handoff phase is verified. */
     public boolean isPhaseVerified() {
         return progress.getVerifiedIndex() >= lastHandoffIndex;
@@ -122,8 +128,40 @@ public final class ControlEntries {
         return Math.max(loggedGeneration, observedGeneration) > generation;
     }
 
+    public boolean isLaterGeneration(int otherGeneration) {
+        return otherGeneration > generation;
+    }
+
+    /** Returns whether a later cluster is known to have imported COMMIT. */
+    public boolean isSuccessorActive() {
+        return observedGeneration > generation;
+    }
+
+    /** Records one server's unverified statement that {@code activeGeneration} is active. */
+    public void recordSuccessorClaim(int activeGeneration) {
+        if (activeGeneration > Math.max(observedGeneration, generation)) {
+            claimedGeneration = activeGeneration;
+        }
+    }
+
+    /** Returns the generation of the last such statement since the previous call, or 0. */
+    public int pollSuccessorClaim() {
+        int claim = claimedGeneration;
+        claimedGeneration = 0;
+        return claim;
+    }
+
+    /** Returns whether such a statement can be neither confirmed nor refuted yet, so that this operator must not lead. */
+    public boolean isSuspended() {
+        return isSuspended;
+    }
+
+    public void setSuspended(boolean isNowSuspended) {
+        isSuspended = isNowSuspended;
+    }
+
     /**
-     * Records that a cluster is known to have become active, from its own report, a gateway or the registry. This log may
+     * Records that a cluster is known to have become active, from the registry or from a credible claim. This log may
      * never say so: the gateways stop witnessing it after the handoff, so a rolled-back disk can lose COMMIT unnoticed.
      */
     public void observeActiveGeneration(int activeGeneration) {

@@ -143,7 +143,7 @@ public final class StateRestorer {
                 + hasher.getHistory().describeIndex(progress.getVerifiedIndex()) + "\nrestored from epoch="
                 + replica.getBaseEpoch() + "\nsubmitted state: " + replica.getSubmittedState() + "\n";
         LOG.error("Operator id={} stops serving and signing: {}", spec.operatorId(), evidence);
-        snapshots.saveEvidence("divergence-after-position-" + progress.getVerifiedPosition() + ".txt", evidence);
+        snapshots.saveEvidence(SnapshotService.DIVERGENCE_PREFIX + progress.getVerifiedPosition() + ".txt", evidence);
         isAwaitingLaterSnapshot = divergence.isOutvoted() && outvotedBaseEpoch == replica.getBaseEpoch();
         if (divergence.isOutvoted()) {
             outvotedBaseEpoch = replica.getBaseEpoch();

@@ -93,6 +93,7 @@ public final class LogAppender {
         return isReady()
                 && controlEntries.isActivated()
                 && !controlEntries.isRetired()
+                && !controlEntries.isSuspended()
                 && projectedState.getGeneration() == generation;
     }
 

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
+import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -62,6 +64,7 @@ public final class OrderPort extends FrameListener {
     private final LinkQueryDecoder queryDecoder = new LinkQueryDecoder();
     private final ShardHelloDecoder helloDecoder = new ShardHelloDecoder();
     private final ProbeReplyDecoder probeDecoder = new ProbeReplyDecoder();
+    private Consumer<Frame> handoffFrameHandler = _ -> {};
     private ServingStatus status;
     private long verifiedPosition;
     private long nextStatusNs;
@@ -89,6 +92,11 @@ public final class OrderPort extends FrameListener {
         }
         status = ServingStatus.createInitial(spec.getGeneration());
         nextStatusNs = nowNs;
+    }
+
+    /** Sets the receiver of each {@code CommitProof}, and of each {@code WitnessReply} about another cluster. */
+    public void setHandoffFrameHandler(Consumer<Frame> handler) {
+        handoffFrameHandler = handler;
     }
 
     public void startListening(OrderNetworks networks) {
@@ -197,9 +205,14 @@ public final class OrderPort extends FrameListener {
     }
 
     private void sendToShards(MessageEncoderFlyweight message) {
+        sendToShards(writer, message);
+    }
+
+    /** Sends every connected shard the message that {@code messageWriter} has begun. */
+    public void sendToShards(FrameWriter messageWriter, MessageEncoderFlyweight message) {
         for (Shard shard : shards) {
             if (shard.link != null) {
-                writer.send(shard.link, message);
+                messageWriter.send(shard.link, message);
             }
         }
     }
@@ -345,10 +358,13 @@ public final class OrderPort extends FrameListener {
                             reply.releasedLogIndex(),
                             reply.activeGeneration() > 0 || reply.releasedLogIndex() > 0);
                     witnesses.onWitnessReply(reply.releasedTerm(), reply.releasedLogIndex(), reply.activeGeneration());
+                } else {
+                    handoffFrameHandler.accept(frame);
                 }
             }
+            case CommitProofDecoder.TEMPLATE_ID -> handoffFrameHandler.accept(frame);
             case ProbeReplyDecoder.TEMPLATE_ID ->
-                reach.recordReply(frame.decode(probeDecoder).probeId());
+                reach.recordReply(frame.decode(probeDecoder).probeId(), probeDecoder.unusableMask());
             case ShardHelloDecoder.TEMPLATE_ID -> {}
             default -> throw frame.createUnexpectedError();
         }

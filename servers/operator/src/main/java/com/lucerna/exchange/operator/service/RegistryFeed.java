@@ -24,4 +24,7 @@ public interface RegistryFeed {
 
     /** Returns the latest generation with a registered checkpoint, or 0 before the first successful poll. */
     int getConfirmedGeneration();
+
+    /** Returns the number of successful polls, which rises after the two answers above are updated. */
+    long getPollCount();
 }

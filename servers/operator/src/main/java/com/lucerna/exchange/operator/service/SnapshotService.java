@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * may block. The work runs on the service's own agents, with their own links.
  */
 public interface SnapshotService {
+    /** The start of the name of the evidence of a divergence. */
+    String DIVERGENCE_PREFIX = "divergence-after-position-";
+
     /** Encodes, digests, audits and writes a snapshot, paced. The service closes the frozen view as early as it can. */
     void saveSnapshot(FrozenEpoch epoch);
 
@@ -56,6 +59,12 @@ public interface SnapshotService {
 
     /** Returns the latest progress, without allocating. Called in every duty cycle. */
     SnapshotStatus getStatus();
+
+    /** Returns whether the volume held the evidence of a divergence when this process started. */
+    boolean hasDivergenceEvidence();
+
+    /** Returns whether the volume has room for a snapshot, and has had no I/O error since the last one. */
+    boolean canSaveSnapshot();
 
     /** Describes the registered checkpoints that this operator did not compute. */
     List<String> listCheckpointAlarms();

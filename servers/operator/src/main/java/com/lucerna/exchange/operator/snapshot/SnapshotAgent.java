@@ -26,6 +26,7 @@ import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
 import com.lucerna.exchange.operator.snapshot.store.OutputMarkFile;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import com.lucerna.exchange.operator.snapshot.store.SuccessorMarker;
+import com.lucerna.exchange.operator.snapshot.store.VolumeHealth;
 import com.lucerna.exchange.telemetry.Counter;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.LinkKind;
@@ -68,6 +69,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final SuccessorMarker successor;
     private final OutputMarkFile outputMarkFile;
     private final SnapshotServer server;
+    private final VolumeHealth volumeHealth;
     private final Certifier certifier;
     private final CheckpointAuditor auditor;
     private final RegistryPublisher publisher;
@@ -103,6 +105,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
         successor = new SuccessorMarker(store.getVolume(), store.openFiles());
         outputMarkFile = new OutputMarkFile(store.getVolume(), clock);
         certifier = new Certifier(key, store, peers);
+        volumeHealth = new VolumeHealth(store.getVolume());
         auditor = new CheckpointAuditor(lineage.cluster().generation(), clock, metrics);
         publisher = new RegistryPublisher(registry, clock, store, certifier, auditor);
         saver = new SnapshotSaver(clock, settings, metrics, store, certifier);
@@ -198,6 +201,16 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     @Override
+    public boolean hasDivergenceEvidence() {
+        return volumeHealth.hasDivergenceEvidence();
+    }
+
+    @Override
+    public boolean canSaveSnapshot() {
+        return volumeHealth.canSaveSnapshot();
+    }
+
+    @Override
     public List<String> listCheckpointAlarms() {
         return auditor.listAlarms();
     }
@@ -217,6 +230,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             }
         } catch (UncheckedIOException e) {
             ioErrorCount.add(1);
+            volumeHealth.recordIoError(status);
             LOGGER.error("I/O error on the snapshot volume: {}", e.toString());
         }
         return workCount;
@@ -341,6 +355,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             server.publishSummary(certifier.createSummary(saver.listDrafts()));
             publishStatus();
         }
+        volumeHealth.updateHealth(status);
     }
 
     private void updatePrunableIndex() {

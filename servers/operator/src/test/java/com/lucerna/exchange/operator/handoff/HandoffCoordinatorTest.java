@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
@@ -11,6 +12,7 @@ import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.operator.state.HandoffPlan;
 import com.lucerna.exchange.operator.state.OutputChain;
+import com.lucerna.exchange.protocol.GenerationMasks;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.sbe.CandidateReportEncoder;
 import com.lucerna.exchange.transport.Link;
@@ -79,12 +81,68 @@ class HandoffCoordinatorTest {
         checkAborted("did not report");
     }
 
+    /** Green declares itself ready, as a release does that has no check of its gateways. */
+    @Test
+    void abortsWhenAShardCannotUseGreenAtSeal() {
+        GatewayReach.Connection shard = leader.gateways.openConnection();
+        followUntilSeal();
+        shard.recordReply(shard.startProbe(), GenerationMasks.toMask(2));
+        leader.gateways.sampleConnections(leader.nowNs);
+        reportProgress(leader.getHash(leader.getLastIndex()));
+        leader.advanceTimeMs(OperatorSettings.MAX_HANDOFF_TIMEOUT_MS + 1);
+
+        checkAborted("did not report");
+    }
+
     @Test
     void abortsOnTheAdministratorsRequest() {
         leader.coordinator.requestAbort(ANNOUNCEMENT_ID);
         leader.runDutyCycle();
 
         checkAborted("administrator");
+    }
+
+    @Test
+    void ignoresClaimsOfAnActiveSuccessorWhileTheTermOfTheAnnouncementLasts() {
+        reportActiveSuccessor();
+        leader.replica.getControlEntries().recordSuccessorClaim(9);
+        leader.runDutyCycle();
+
+        assertThat(leader.replica.getControlEntries().isRetired()).isFalse();
+        assertThat(leader.sequencer.isAccepting()).isTrue();
+    }
+
+    /** A later term can have lost COMMIT to a rollback. */
+    @Test
+    void retiresForTheAnnouncedSuccessorAfterAChangeOfTerm() {
+        leader.term++;
+        reportActiveSuccessor();
+
+        assertThat(leader.replica.getControlEntries().isRetired()).isTrue();
+    }
+
+    @Test
+    void suspendsTradingForAnUnknownSuccessorOnlyUntilTheRegistryAnswers() {
+        leader.term++;
+        leader.isRegistryUp = false;
+        leader.replica.getControlEntries().recordSuccessorClaim(9);
+        leader.advanceTimeMs(1_000);
+        leader.runDutyCycle();
+        assertThat(leader.sequencer.isAccepting()).isFalse();
+
+        leader.isRegistryUp = true;
+        leader.runDutyCycle();
+        leader.runDutyCycle();
+        assertThat(leader.replica.getControlEntries().isRetired()).isFalse();
+        assertThat(leader.sequencer.isAccepting()).isTrue();
+    }
+
+    private void reportActiveSuccessor() {
+        var buffer = new UnsafeBuffer(new byte[256]);
+        CandidateReportEncoder report = MessageWriter.beginMessage(new CandidateReportEncoder(), buffer, 0)
+                .isActive(FrameWriter.toFlag(true));
+        leader.candidates.onFrame(greenLink, buffer, 0, report.limit());
+        leader.runDutyCycle();
     }
 
     private void followUntilSeal() {

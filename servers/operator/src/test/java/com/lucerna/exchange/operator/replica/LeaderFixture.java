@@ -64,6 +64,7 @@ public final class LeaderFixture implements AutoCloseable {
     public long commitIndex;
     public long nowNs;
     public long logFreeBytes = 1 << 20;
+    public boolean isRegistryUp = true;
     public @Nullable HandoffPlan announcement;
 
     public final OperatorSpec spec = createSpec();
@@ -72,6 +73,7 @@ public final class LeaderFixture implements AutoCloseable {
     public final Replica replica;
     public final OutputVerifier verifier;
     public final Sequencer sequencer;
+    public final GatewayReach gateways;
     public final CandidateLinks candidates;
     public final HandoffCoordinator coordinator;
 
@@ -82,6 +84,7 @@ public final class LeaderFixture implements AutoCloseable {
     private final OutputReleaser releaser;
     private final EngineAgent engine;
     private int readIndex;
+    private long registryPollCount;
 
     /** Returns once the first entry of the term, at index 1, is verified and the leader accepts inputs. */
     public LeaderFixture() {
@@ -96,6 +99,8 @@ public final class LeaderFixture implements AutoCloseable {
                         _ -> OutputMark.NONE,
                         "saveOutputMark",
                         _ -> null,
+                        "saveSuccessor",
+                        _ -> null,
                         "saveSnapshot",
                         arguments -> saveSnapshot((FrozenEpoch) arguments[0])));
         RegistryFeed registry = createStub(
@@ -107,11 +112,13 @@ public final class LeaderFixture implements AutoCloseable {
                         _ -> List.of(),
                         "getPendingAnnouncement",
                         _ -> announcement,
+                        "getPollCount",
+                        _ -> isRegistryUp ? ++registryPollCount : registryPollCount,
                         "getConfirmedGeneration",
                         _ -> 1));
         NanoClock clock = () -> nowNs;
         var metrics = new Metrics();
-        var gateways = new GatewayReach(1, spec.getElectionTimeoutNs(), clock);
+        gateways = new GatewayReach(1, spec.getElectionTimeoutNs(), clock);
         replica = new Replica(spec, log, pipeline, snapshots, () -> {});
         candidates = new CandidateLinks(spec, log, replica, gateways, clock);
         var peers = new PeerLinks(
@@ -191,6 +198,8 @@ public final class LeaderFixture implements AutoCloseable {
                         _ -> commitIndex,
                         "getTermStartIndex",
                         _ -> 1L,
+                        "hasLiveLeader",
+                        _ -> true,
                         "isVoter",
                         _ -> true,
                         "canPropose",

@@ -48,6 +48,7 @@ public final class OperatorServer extends Server {
 
     private long durableIndex;
     private long checkedCommitIndex;
+    private long maxLogFreeBytes = Long.MAX_VALUE;
     private long extraLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
@@ -106,7 +107,9 @@ public final class OperatorServer extends Server {
                         metrics),
                 new OperatorLog(
                         new FaultyLog(newLog, environment.plantedBug(), this::recordLogProgress),
-                        new LogSpace(newLog::getFreeBytes, environment.shape().logBudgetBytes()),
+                        new LogSpace(
+                                () -> Math.min(newLog.getFreeBytes(), maxLogFreeBytes),
+                                environment.shape().logBudgetBytes()),
                         newLog::getDamagedIndex),
                 new CheckpointResources(
                         disks.getLast(),
@@ -248,6 +251,17 @@ public final class OperatorServer extends Server {
     public Runnable fillDisks() {
         disks.forEach(disk -> disk.setFull(true));
         return () -> disks.forEach(disk -> disk.setFull(false));
+    }
+
+    public Runnable fillSnapshotDisk() {
+        disks.getLast().setFull(true);
+        return () -> disks.getLast().setFull(false);
+    }
+
+    /** Makes the log report at most {@code freeBytes} of free space, although its writes succeed. */
+    public Runnable limitLogSpace(long freeBytes) {
+        maxLogFreeBytes = freeBytes;
+        return () -> maxLogFreeBytes = Long.MAX_VALUE;
     }
 
     /** Wipes the log disk, and sometimes the snapshot disk too. */

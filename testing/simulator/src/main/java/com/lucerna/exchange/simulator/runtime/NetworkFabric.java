@@ -5,8 +5,10 @@ import com.lucerna.exchange.transport.LinkListener;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,15 @@ public final class NetworkFabric {
 
     private record Route(Host source, Host target) {}
 
+    private record Port(Host host, int number) {}
+
     final Scheduler scheduler;
     private final Map<String, Host> hostsByIp = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
     private final List<SimulatedLink> links = new ArrayList<>();
     private final Map<Route, Integer> blockCounts = new HashMap<>();
     private final Map<Route, Long> extraDelaysNs = new HashMap<>();
+    private final Set<Port> closedPorts = new HashSet<>();
     private final List<FrameObserver> observers = new ArrayList<>();
     private long latencyNs = 50_000;
 
@@ -56,6 +61,13 @@ public final class NetworkFabric {
         var route = new Route(source, target);
         blockCounts.merge(route, 1, Integer::sum);
         return () -> blockCounts.computeIfPresent(route, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Refuses new connections to one port until the returned action runs. */
+    public Runnable closePort(Host host, int portNumber) {
+        var port = new Port(host, portNumber);
+        closedPorts.add(port);
+        return () -> closedPorts.remove(port);
     }
 
     /** Adds {@code delayMs} to each segment between the two hosts, in both directions, for the rest of the run. */
@@ -120,7 +132,9 @@ public final class NetworkFabric {
                 .filter(listener -> listener.address().getPort() == port
                         && listener.network().getHost().equals(host))
                 .toList();
-        return matches.isEmpty() ? null : matches.get(scheduler.getRandom().nextInt(matches.size()));
+        return matches.isEmpty() || closedPorts.contains(new Port(host, port))
+                ? null
+                : matches.get(scheduler.getRandom().nextInt(matches.size()));
     }
 
     void addLink(SimulatedLink link) {

@@ -38,11 +38,8 @@ final class Upgrades {
     private static final long MIXED_DURATION_MS = 6_000;
 
     /** After green's report these take the active cluster's majority away, so only healing ends the gap. */
-    private static final Set<HandoffFault> MAJORITY_FAULTS = EnumSet.of(
-            HandoffFault.GREEN_KILLED,
-            HandoffFault.CLUSTERS_PARTITIONED,
-            HandoffFault.GREEN_SLOW,
-            HandoffFault.GREEN_CUT_OFF_FROM_GATEWAYS);
+    private static final Set<HandoffFault> MAJORITY_FAULTS =
+            EnumSet.of(HandoffFault.GREEN_KILLED, HandoffFault.GREEN_SLOW, HandoffFault.GREEN_CUT_OFF_FROM_GATEWAYS);
 
     private Upgrades() {}
 

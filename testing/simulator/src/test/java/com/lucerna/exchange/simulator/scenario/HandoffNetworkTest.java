@@ -3,13 +3,16 @@ package com.lucerna.exchange.simulator.scenario;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listHosts;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Handoffs while links between the clusters, or from blue to the gateways, are slow or cut. */
 class HandoffNetworkTest {
@@ -35,6 +38,64 @@ class HandoffNetworkTest {
             connectGateways.run();
             upgrade.finish(true);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewaysCarryCommitAcrossACutBetweenTheClusters(boolean isGreenLeaderKilled) {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            Upgrade upgrade = runToCommit(simulation);
+            Runnable heal = simulation.injector.partitionHosts(upgrade.blue.listHosts(), upgrade.green.listHosts());
+            Runnable restart = isGreenLeaderKilled
+                    ? requireNonNull(upgrade.green.findLeader()).kill()
+                    : () -> {};
+
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            simulation.checkGap(Promise.P9, "a cut between the clusters", 1_000);
+            heal.run();
+            restart.run();
+            upgrade.finish(true);
+        });
+    }
+
+    @Test
+    void greenFindsAWitnessForABlueThatReachesNoGateway() {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            Upgrade upgrade = runToCommit(simulation);
+            Runnable heal = simulation.injector.partitionHosts(upgrade.blue.listHosts(), simulation.listGatewayHosts());
+
+            assertThat(upgrade.waitForOutcome()).isTrue();
+            simulation.checkGap(Promise.P9, "a cut between blue and the gateways", 1_000);
+            heal.run();
+            upgrade.finish(true);
+        });
+    }
+
+    @Test
+    void greenDoesNotTakeOverWhileNoGatewayCanWitnessCommit() {
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            Upgrade upgrade = runToCommit(simulation);
+            Runnable healBlue =
+                    simulation.injector.partitionHosts(upgrade.blue.listHosts(), simulation.listGatewayHosts());
+            Runnable healGreen =
+                    simulation.injector.partitionHosts(upgrade.green.listHosts(), simulation.listGatewayHosts());
+            simulation.runForMs(1_000);
+
+            assertThat(upgrade.green.listReports()).hasSize(3).noneMatch(report -> report.isActiveCluster());
+            healBlue.run();
+            healGreen.run();
+            upgrade.finish(upgrade.waitForOutcome());
+        });
+    }
+
+    private static Upgrade runToCommit(Simulation simulation) {
+        simulation.workload.setTrading(true);
+        var upgrade = new Upgrade(simulation, 3);
+        upgrade.startGreen();
+        simulation.environment.checks().gaps.restartMeasurement();
+        upgrade.announce();
+        upgrade.runToStep(Upgrade.Step.BLUE_COMMITTED);
+        return upgrade;
     }
 
     private static void assertCommitsWithinGapLimit(Simulation simulation, Upgrade upgrade) {

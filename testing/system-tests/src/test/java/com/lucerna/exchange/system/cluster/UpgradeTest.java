@@ -121,6 +121,9 @@ class UpgradeTest {
 
         long cancelledId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
         assertThatThrownBy(() -> upgrade.retire(green)).hasMessageContaining("abort the handoff first");
+        assertThatThrownBy(() ->
+                        upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT))
+                .hasMessageContaining("generation=" + green + " is announced");
         assertThatThrownBy(() -> upgrade.retire(blue)).hasMessageContaining("is active");
         upgrade.abort();
         assertThat(upgrade.getAnnouncementState(cancelledId)).isEqualTo(ClusterRecord.State.ABORTED);

@@ -9,6 +9,7 @@ import com.lucerna.exchange.settlement.Registry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     private volatile List<RegistryFeed.Deposit> deposits = List.of();
     private volatile @Nullable HandoffPlan pendingAnnouncement;
     private volatile int confirmedGeneration;
+    private final AtomicLong pollCount = new AtomicLong();
     private long nextDepositPollNs;
     private long nextAnnouncementPollNs;
     /** After a full page, the cursor at which the next page is fetched without waiting for the interval. */
@@ -66,6 +68,11 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     @Override
     public int getConfirmedGeneration() {
         return confirmedGeneration;
+    }
+
+    @Override
+    public long getPollCount() {
+        return pollCount.get();
     }
 
     @Override
@@ -122,6 +129,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
         pendingAnnouncement = clusters.findPending()
                 .map(record -> createPlan(record.announcement()))
                 .orElse(null);
+        pollCount.incrementAndGet();
         nextAnnouncementPollNs = clock.nanoTime() + ANNOUNCEMENT_INTERVAL_NS;
     }
 

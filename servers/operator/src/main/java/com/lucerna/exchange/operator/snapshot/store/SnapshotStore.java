@@ -39,7 +39,7 @@ public final class SnapshotStore {
     public static final String DOWNLOAD_NAME = "download" + CHUNKS;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
-    private static final String EVIDENCE_PREFIX = "evidence-";
+    static final String EVIDENCE_PREFIX = "evidence-";
     private static final String EVIDENCE_SNAPSHOT = EVIDENCE_PREFIX + "snapshot";
     private static final int MAX_EVIDENCE_FILES = 64;
     private static final int MAX_REPORTED_FILES = 16;

@@ -1,0 +1,67 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.upgrade.UpgradeStatus.Stage;
+import com.lucerna.exchange.operator.OperatorReport;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The status of generation 3, which follows generation 1, from the reports of both leaders. */
+class UpgradeStatusTest {
+    private static final long TIME_MS = 100_000;
+    private static final String NO_HANDOFF = "\"phase\": \"NONE\"";
+
+    @Test
+    void isReadyWithReportsThatLackTheLaterFields() {
+        assertThat(getStatus(NO_HANDOFF, TIME_MS, NO_HANDOFF).stage()).isEqualTo(Stage.READY);
+    }
+
+    @Test
+    void takesTheLagFromBothLogTimes() {
+        UpgradeStatus status = getStatus(NO_HANDOFF, TIME_MS - 21_000, NO_HANDOFF);
+        assertThat(status.stage()).isEqualTo(Stage.CATCHING_UP);
+        assertThat(status.lagMs()).isEqualTo(21_000);
+    }
+
+    @Test
+    void isSupersededOnceAnotherClusterHasTakenOver() {
+        String committed = "\"phase\": \"COMMITTED\", \"generation\": 2";
+        assertThat(getStatus(committed, TIME_MS, NO_HANDOFF).stage()).isEqualTo(Stage.SUPERSEDED);
+        assertThat(getStatus(NO_HANDOFF, TIME_MS, committed).stage()).isEqualTo(Stage.SUPERSEDED);
+    }
+
+    @Test
+    void namesTheDefectsOfTheNewCluster() {
+        UpgradeStatus status = getStatus(NO_HANDOFF, TIME_MS, NO_HANDOFF + ", \"readinessDefects\": [\"No space.\"]");
+        assertThat(status.describe()).contains("DEGRADED", "No space.");
+        assertThat(getStatus(NO_HANDOFF, TIME_MS, NO_HANDOFF + ", \"hasDiverged\": true")
+                        .stage())
+                .isEqualTo(Stage.DIVERGED);
+    }
+
+    @Test
+    void awaitsGatewaysThatObjectToTheOldLeader() {
+        assertThat(getStatus(NO_HANDOFF + ", \"unusableGenerations\": [3]", TIME_MS, NO_HANDOFF)
+                        .stage())
+                .isEqualTo(Stage.AWAITING_GATEWAYS);
+    }
+
+    private static UpgradeStatus getStatus(String blueHandoffFields, long greenTimeMs, String greenHandoffFields) {
+        var operator = new ClusterConfig.OperatorConfig("localhost", 1, 2, 3, 4, 5, "00".repeat(32));
+        return UpgradeStatus.fromReports(
+                new ClusterConfig(1, 3, 1, RulesVersion.CURRENT, 100, Collections.nCopies(3, operator)),
+                List.of(createLeaderReport(TIME_MS, blueHandoffFields)),
+                List.of(createLeaderReport(greenTimeMs, greenHandoffFields)));
+    }
+
+    private static OperatorReport createLeaderReport(long timeMs, String handoffFields) {
+        return OperatorReport.fromJson("""
+                {"log": {"recovery": "RECOVERED"}, "execution": {"isLoaded": true, "timeMs": %d}, "snapshots": {},
+                 "handoff": {"hasReproducedDigest": true, %s}, "alarms": []}
+                """.formatted(timeMs, handoffFields));
+    }
+}

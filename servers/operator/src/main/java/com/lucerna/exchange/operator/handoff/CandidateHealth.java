@@ -1,0 +1,145 @@
+package com.lucerna.exchange.operator.handoff;
+
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.replica.Replica;
+import com.lucerna.exchange.operator.replica.StateRestorer;
+import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.service.SnapshotService;
+import com.lucerna.exchange.operator.settings.OperatorSpec;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** The {@link ReadinessDefect}s of green's operators. A leader that has one hands over to an operator that has none. */
+public final class CandidateHealth {
+    /** Twice the interval at which an idle cluster appends an entry. */
+    private static final long MAX_SOURCE_SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Exceeds the spread of the times at which the operators notice a defect that they share. */
+    private static final long HANDOVER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Blue measures the lag itself, and appends nothing after SEAL. */
+    private static final int BLOCKING_MASK = ~ReadinessDefect.IMPORT_STALLED.bit;
+
+    private final OperatorSpec spec;
+    private final RaftNode raft;
+    private final Replica replica;
+    private final StateRestorer restorer;
+    private final SnapshotService snapshots;
+    private final LogSpace logSpace;
+    private final int[] peerMasks;
+    private long sourcePosition;
+    private long lastSourceProgressNs;
+    private long lastFitNs;
+
+    public CandidateHealth(
+            OperatorSpec spec,
+            RaftNode raft,
+            Replica replica,
+            StateRestorer restorer,
+            SnapshotService snapshots,
+            LogSpace logSpace,
+            long nowNs) {
+        this.spec = spec;
+        this.raft = raft;
+        this.replica = replica;
+        this.restorer = restorer;
+        this.snapshots = snapshots;
+        this.logSpace = logSpace;
+        peerMasks = new int[spec.getOperatorCount()];
+        Arrays.fill(peerMasks, ReadinessDefect.NO_STATE.bit);
+        lastSourceProgressNs = nowNs;
+        lastFitNs = nowNs;
+    }
+
+    public void recordPeerMask(int peerId, int defectMask) {
+        peerMasks[peerId] = defectMask;
+    }
+
+    public void resetPeer(int peerId) {
+        peerMasks[peerId] = ReadinessDefect.NO_STATE.bit;
+    }
+
+    /** Records the highest position that a connected blue operator has verified, or 0 if none is connected. */
+    void recordSourcePosition(long position, long nowNs) {
+        if (position > sourcePosition) {
+            lastSourceProgressNs = nowNs;
+        }
+        sourcePosition = position;
+    }
+
+    /** Returns for how long blue may have advanced without this operator's knowledge. */
+    long getUnobservedNs(long nowNs) {
+        return Math.max(0, nowNs - lastSourceProgressNs - MAX_SOURCE_SILENCE_NS);
+    }
+
+    /** A build that is wrong for rare inputs reproduces later digests, so a divergence counts while its evidence exists. */
+    public boolean hasDiverged() {
+        return restorer.getDivergenceCount() > 0 || snapshots.hasDivergenceEvidence();
+    }
+
+    public int getOwnMask(long nowNs) {
+        return getBlockingMask() | ReadinessDefect.IMPORT_STALLED.toMask(getUnobservedNs(nowNs) > 0);
+    }
+
+    private int getBlockingMask() {
+        return ReadinessDefect.NO_STATE.toMask(!replica.isLoaded() || !raft.isRecovered())
+                | ReadinessDefect.DIVERGED.toMask(hasDiverged())
+                | ReadinessDefect.LOG_SPACE.toMask(logSpace.isClosedToNewOrders())
+                | ReadinessDefect.SNAPSHOT_VOLUME.toMask(!snapshots.canSaveSnapshot());
+    }
+
+    /** Returns whether this operator and enough others for a majority could take orders and sign checkpoints. */
+    boolean canServeAsLeader() {
+        int fitCount = 1;
+        for (int peerId = 0; peerId < peerMasks.length; peerId++) {
+            fitCount += peerId != spec.operatorId() && (peerMasks[peerId] & BLOCKING_MASK) == 0 ? 1 : 0;
+        }
+        return getBlockingMask() == 0 && fitCount >= spec.getMajorityCount();
+    }
+
+    /** Returns one sentence for each operator with a defect, or none if {@link #canServeAsLeader}. */
+    public List<String> listBlockingDefects() {
+        List<String> sentences = new ArrayList<>();
+        for (int id = 0; id < peerMasks.length && !canServeAsLeader(); id++) {
+            int mask = id == spec.operatorId() ? getBlockingMask() : peerMasks[id] & BLOCKING_MASK;
+            if (mask != 0) {
+                sentences.add("Operator id=" + id + " " + describeMask(mask) + ".");
+            }
+        }
+        return sentences;
+    }
+
+    private static String describeMask(int mask) {
+        return Arrays.stream(ReadinessDefect.values())
+                .filter(defect -> (mask & defect.bit) != 0)
+                .map(defect -> defect.description)
+                .collect(Collectors.joining(" and "));
+    }
+
+    /** Call it periodically on an operator whose cluster is not active yet. */
+    void handOverIfUnfit(long nowNs) {
+        int ownMask = getOwnMask(nowNs);
+        boolean canHandOver =
+                ownMask != 0 && raft.canPropose() && replica.getSubmittedState().getPhase() != HandoffPhase.SEALED;
+        int successorId = canHandOver ? findFitPeer() : RaftNode.NO_NODE;
+        if (successorId == RaftNode.NO_NODE) {
+            lastFitNs = nowNs;
+        } else if (nowNs - lastFitNs > HANDOVER_DELAY_NS) {
+            lastFitNs = nowNs;
+            raft.transferLeadership(successorId, describeMask(ownMask));
+        }
+    }
+
+    private int findFitPeer() {
+        for (int peerId = 0; peerId < peerMasks.length; peerId++) {
+            if (peerMasks[peerId] == 0 && raft.isVoter(peerId)) {
+                return peerId;
+            }
+        }
+        return RaftNode.NO_NODE;
+    }
+}

@@ -1,0 +1,22 @@
+package com.lucerna.exchange.operator.handoff;
+
+/** A reason for which a green operator could not serve after a handoff. {@code PeerStatus.defectMask} has the bits. */
+public enum ReadinessDefect {
+    NO_STATE(1, "has no state"),
+    DIVERGED(2, "has diverged"),
+    LOG_SPACE(4, "is short of log space"),
+    SNAPSHOT_VOLUME(8, "cannot save a snapshot"),
+    IMPORT_STALLED(16, "hears of no new entry of the old cluster");
+
+    final int bit;
+    final String description;
+
+    ReadinessDefect(int bit, String description) {
+        this.bit = bit;
+        this.description = description;
+    }
+
+    int toMask(boolean isPresent) {
+        return isPresent ? bit : 0;
+    }
+}
