@@ -19,6 +19,7 @@ import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.Provisioner;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.operator.state.HandoffPhase;
 import com.lucerna.exchange.protocol.sbe.AbortRequestEncoder;
 import com.lucerna.exchange.settlement.ClusterHistory;
 import com.lucerna.exchange.settlement.ClusterRecord;
@@ -31,8 +32,10 @@ import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -286,23 +289,62 @@ public final class Upgrade {
         return readAnnouncementRecord(announcementId).state();
     }
 
-    /** Asks the old cluster to abort the pending handoff, and waits until the registry holds its ABORT certificate. */
+    /**
+     * Asks the old cluster to abort the pending handoff, and waits until the registry holds its ABORT certificate. A handoff
+     * needs no registry, so without one this waits only until the old cluster has logged ABORT.
+     */
     public void abort() {
-        Announcement pending =
-                findPendingAnnouncement().orElseThrow(() -> new UserInputException("no handoff is announced"));
-        int generation = pending.cluster().generation();
+        Announcement pending;
+        try {
+            pending = findPendingAnnouncement().orElseThrow(() -> new UserInputException("no handoff is announced"));
+        } catch (UserInputException e) {
+            if (!(e.getCause() instanceof RegistryUnavailableException)) {
+                throw e;
+            }
+            abortLoggedHandoff(e);
+            return;
+        }
+        requestAbort(
+                pending.cluster().generation(),
+                pending.id(),
+                () -> getAnnouncementState(pending.id()) == ClusterRecord.State.ABORTED);
+    }
+
+    private void abortLoggedHandoff(UserInputException registryFailure) {
+        OperatorReport.Handoff logged = listLoggedHandoffs().stream()
+                .filter(handoff -> handoff.phase().isPending())
+                .max(Comparator.comparingLong(OperatorReport.Handoff::announcementId))
+                .orElseThrow(() -> new UserInputException(
+                        "the active cluster has logged no pending handoff, and " + registryFailure.getMessage(),
+                        registryFailure));
+        requestAbort(
+                logged.generation(),
+                logged.announcementId(),
+                () -> listLoggedHandoffs().stream()
+                        .anyMatch(handoff -> handoff.announcementId() == logged.announcementId()
+                                && handoff.phase() == HandoffPhase.ABORTED));
+    }
+
+    private List<OperatorReport.Handoff> listLoggedHandoffs() {
+        return readReports(cluster.listOperators(), StatusClient.POLL_TIMEOUT).stream()
+                .filter(OperatorReport::isActiveCluster)
+                .map(OperatorReport::handoff)
+                .toList();
+    }
+
+    private void requestAbort(int generation, long announcementId, BooleanSupplier isAborted) {
         ClusterConfig blue =
                 deployment.loadCluster(deployment.loadCluster(generation).sourceGeneration());
         try (var _ = new AdminRequestSender(
                 deployment,
                 Node.listOperators(deployment, blue.generation()),
-                writer -> writer.begin(new AbortRequestEncoder()).announcementId(pending.id()))) {
+                writer -> writer.begin(new AbortRequestEncoder()).announcementId(announcementId))) {
             Waits.waitUntil("generation=" + blue.generation() + " has aborted the handoff", ABORT_TIMEOUT, () -> {
                 if (getStatus(generation).isHandedOff()) {
                     throw new UserInputException(
                             "generation=" + generation + " has already taken over; to go back, upgrade again");
                 }
-                return getAnnouncementState(pending.id()) == ClusterRecord.State.ABORTED;
+                return isAborted.getAsBoolean();
             });
         }
     }

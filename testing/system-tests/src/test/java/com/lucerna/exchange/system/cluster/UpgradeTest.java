@@ -201,6 +201,25 @@ class UpgradeTest {
         upgrade.retire(green);
     }
 
+    @Test
+    void abortsWithoutTheRegistry() {
+        int green = createAbsentCandidate();
+        long announcementId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
+        Waits.waitUntil(
+                "the old cluster has logged the announcement",
+                TestExchange.TIMEOUT,
+                () -> upgrade.getStatus(green).stage() == UpgradeStatus.Stage.ANNOUNCED);
+
+        createUpgrade((_, method, _) -> {
+                    throw new RegistryUnavailableException("no answer to method=" + method.getName());
+                })
+                .abort();
+
+        waitUntilNothingIsAnnounced();
+        assertThat(upgrade.getAnnouncementState(announcementId)).isEqualTo(ClusterRecord.State.ABORTED);
+        upgrade.retire(green);
+    }
+
     private static int createAbsentCandidate() {
         waitUntilNothingIsAnnounced();
         return upgrade.createCandidate(Collections.nCopies(3, DeploymentPlan.LOOPBACK), RulesVersion.CURRENT)
