@@ -90,12 +90,12 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     /** Returns a receipt for entries that both copies lack. While there is one, the registry answers nothing. */
     public Optional<JournalReceipt> findLostReceipt() {
-        return receipts.hasSeenLoss() ? tables.computeInTransaction(receipts::findLostReceipt) : Optional.empty();
+        return receipts.hasSeenLoss() ? tables.computeReadOnly(receipts::findLostReceipt) : Optional.empty();
     }
 
     List<DepositReceipt> listLostDeposits() {
         return depositReceipts.hasLostReceipts()
-                ? tables.computeInTransaction(depositReceipts::listLostReceipts)
+                ? tables.computeReadOnly(depositReceipts::listLostReceipts)
                 : List.of();
     }
 
@@ -133,7 +133,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public DepositReceipt.Page getDepositReceipts(long afterNumber) {
-        return computeInTransaction(() -> {
+        return computeReadOnly(() -> {
             long checkpointedNumber = checkpoints
                     .findCheckpoint(checkpoints.getLatestEpoch())
                     .map(certificate -> certificate.checkpoint().depositCursor())
@@ -146,7 +146,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     @Override
     public void postDepositReceipt(DepositReceipt receipt) {
         checkCaughtUp();
-        tables.computeInTransaction(() -> {
+        tables.computeReadOnly(() -> {
             depositReceipts.addReceipt(receipt);
             return true;
         });
@@ -155,7 +155,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     @Override
     public JournalReceipt renewReceipt(JournalReceipt earlier) {
         checkCaughtUp();
-        return tables.computeInTransaction(() -> {
+        return tables.computeReadOnly(() -> {
             receipts.checkReceipt(earlier);
             checkNoLoss();
             return receipts.createReceipt();
@@ -164,7 +164,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public RegistryStatus getStatus() {
-        return computeInTransaction(() -> {
+        return computeReadOnly(() -> {
             long lastDepositNumber = ledger.getLastDepositNumber();
             long depositedTotal = ledger.getDepositedTotal(lastDepositNumber);
             long paidTotal = ledger.getPaidTotal();
@@ -181,12 +181,12 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public List<Deposit> getDeposits(long afterNumber, int limit) {
-        return computeInTransaction(() -> ledger.getDeposits(afterNumber, limit));
+        return computeReadOnly(() -> ledger.getDeposits(afterNumber, limit));
     }
 
     @Override
     public Wallet getWallet(int accountId) {
-        return computeInTransaction(() -> ledger.getWallet(accountId));
+        return computeReadOnly(() -> ledger.getWallet(accountId));
     }
 
     @Override
@@ -211,17 +211,17 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public Optional<CheckpointCertificate> findCheckpoint(long epoch) {
-        return computeInTransaction(() -> checkpoints.findCheckpoint(epoch));
+        return computeReadOnly(() -> checkpoints.findCheckpoint(epoch));
     }
 
     @Override
     public List<CheckpointCertificate> getCheckpoints(long afterEpoch, int limit) {
-        return computeInTransaction(() -> checkpoints.getCheckpoints(afterEpoch, limit));
+        return computeReadOnly(() -> checkpoints.getCheckpoints(afterEpoch, limit));
     }
 
     @Override
     public ClusterHistory getClusters() {
-        return computeInTransaction(clusters::getHistory);
+        return computeReadOnly(clusters::getHistory);
     }
 
     @Override
@@ -241,7 +241,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     @Override
     public Optional<WithdrawalProof> findWithdrawalProof(int accountId) {
-        return computeInTransaction(() -> checkpoints.findWithdrawalProof(accountId));
+        return computeReadOnly(() -> checkpoints.findWithdrawalProof(accountId));
     }
 
     @Override
@@ -270,6 +270,14 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private <T> T computeInTransaction(Supplier<T> body) {
         checkCaughtUp();
         return tables.computeInTransaction(() -> {
+            checkNoLoss();
+            return body.get();
+        });
+    }
+
+    private <T> T computeReadOnly(Supplier<T> body) {
+        checkCaughtUp();
+        return tables.computeReadOnly(() -> {
             checkNoLoss();
             return body.get();
         });

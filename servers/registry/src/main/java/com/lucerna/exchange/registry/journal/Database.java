@@ -49,11 +49,20 @@ public final class Database implements AutoCloseable {
     }
 
     /** Runs {@code body} in one transaction, which any exception rolls back. */
-    synchronized <T> T computeInTransaction(Supplier<T> body) {
+    <T> T computeInTransaction(Supplier<T> body) {
+        return computeAndEnd(body, "COMMIT");
+    }
+
+    /** Runs {@code body} in one transaction, and discards its writes. */
+    <T> T computeAndRollBack(Supplier<T> body) {
+        return computeAndEnd(body, "ROLLBACK");
+    }
+
+    private synchronized <T> T computeAndEnd(Supplier<T> body, String endStatement) {
         executeScript("BEGIN");
         try {
             T result = body.get();
-            executeScript("COMMIT");
+            executeScript(endStatement);
             return result;
         } catch (RuntimeException | Error failure) {
             try {

@@ -25,6 +25,9 @@ public final class JournaledTables implements AutoCloseable {
     /** Beyond this, SQLite moves pages to a temporary file. */
     private static final int CACHE_KIB = 512 << 10;
 
+    /** Serializes the writers. Each takes this object's monitor, which queries need, only while it does not wait for a copy. */
+    private final Object writeLock = new Object();
+
     private final MirroredJournal journal;
     private final Database database;
     private final List<TableRow> pendingRows = new ArrayList<>();
@@ -33,6 +36,8 @@ public final class JournaledTables implements AutoCloseable {
     private byte[] attachment = JournalEntry.NO_ATTACHMENT;
     private volatile JournalHead appliedHead;
     private volatile boolean isWritable;
+
+    private record Outcome<T>(T result, Optional<JournalEntry> entry) {}
 
     /** Creates the empty tables of the SQL script {@code schema}. {@link #catchUp} fills them. */
     public JournaledTables(MirroredJournal journal, String exchangeId, String schema) {
@@ -62,7 +67,7 @@ public final class JournaledTables implements AutoCloseable {
         return hashPrefixes.getLong(Math.toIntExact(entryCount - 1));
     }
 
-    /** Makes both copies and the tables equal. While they are equal or a copy is unreachable, it delays no query. */
+    /** Makes both copies and the tables equal. No query waits for a copy meanwhile. */
     public void catchUp() {
         try {
             if (!journal.hasHead(appliedHead) || !isWritable) {
@@ -74,17 +79,22 @@ public final class JournaledTables implements AutoCloseable {
         }
     }
 
-    /** Runs {@code body} in one transaction, which any exception rolls back in the tables. */
-    public synchronized <T> T computeInTransaction(Supplier<T> body) {
-        record Outcome<T>(T result, Optional<JournalEntry> entry) {}
-        try {
-            Outcome<T> outcome = database.computeInTransaction(() -> new Outcome<>(body.get(), appendPendingRows()));
-            outcome.entry().ifPresent(this::markApplied);
+    /** Runs {@code body} in one transaction. Its rows are applied to the tables once both copies hold them. */
+    public <T> T computeInTransaction(Supplier<T> body) {
+        synchronized (writeLock) {
+            Outcome<T> outcome = prepareTransaction(body);
+            outcome.entry().ifPresent(this::commitEntry);
             return outcome.result();
-        } finally {
-            pendingRows.clear();
-            pendingAttachment = JournalEntry.NO_ATTACHMENT;
         }
+    }
+
+    /** Runs {@code body}, which puts no row, on the confirmed entries. It does not wait for a writer's append. */
+    public <T> T computeReadOnly(Supplier<T> body) {
+        Outcome<T> outcome = prepareTransaction(body);
+        if (outcome.entry().isPresent()) {
+            throw new IllegalStateException("a read-only transaction has put a row");
+        }
+        return outcome.result();
     }
 
     /** Inserts a row, or replaces the one with its primary key. */
@@ -118,41 +128,61 @@ public final class JournaledTables implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        CloseHelper.closeAll(database, journal);
+    public void close() {
+        synchronized (writeLock) {
+            synchronized (this) {
+                CloseHelper.closeAll(database, journal);
+            }
+        }
     }
 
-    private Optional<JournalEntry> appendPendingRows() {
-        if (pendingRows.isEmpty()) {
-            return Optional.empty();
+    private synchronized <T> Outcome<T> prepareTransaction(Supplier<T> body) {
+        try {
+            T result = database.computeAndRollBack(body);
+            return new Outcome<>(
+                    result,
+                    pendingRows.isEmpty()
+                            ? Optional.empty()
+                            : Optional.of(JournalEntry.createEntry(appliedHead, pendingRows, pendingAttachment)));
+        } finally {
+            pendingRows.clear();
+            pendingAttachment = JournalEntry.NO_ATTACHMENT;
         }
+    }
+
+    private void commitEntry(JournalEntry entry) {
         if (!isWritable) {
             throw new RegistryUnavailableException("a copy of the journal is unavailable");
         }
-        JournalEntry entry = JournalEntry.createEntry(appliedHead, pendingRows, pendingAttachment);
         try {
             journal.appendEntry(entry);
+            applyEntries(List.of(entry));
         } catch (RuntimeException e) {
             LOGGER.error("cannot append to the journal: {}", e.getMessage());
             isWritable = false;
             throw e;
         }
-        return Optional.of(entry);
     }
 
-    private synchronized void applyMissingEntries() {
-        JournalHead head = journal.synchronizeCopies();
-        while (!appliedHead.equals(head)) {
-            List<JournalEntry> page = journal.readEntries(appliedHead.entryCount());
-            if (page.isEmpty() || !page.getFirst().previousHead().equals(appliedHead)) {
-                throw new UserInputException("both copies of the journal lack confirmed entries: they end at " + head
-                        + ", expected=" + appliedHead);
+    private void applyMissingEntries() {
+        synchronized (writeLock) {
+            JournalHead head = journal.synchronizeCopies();
+            while (!appliedHead.equals(head)) {
+                List<JournalEntry> page = journal.readEntries(appliedHead.entryCount());
+                if (page.isEmpty() || !page.getFirst().previousHead().equals(appliedHead)) {
+                    throw new UserInputException("both copies of the journal lack confirmed entries: they end at "
+                            + head + ", expected=" + appliedHead);
+                }
+                applyEntries(page);
             }
-            database.runInTransaction(
-                    () -> page.forEach(entry -> entry.decodeRows().forEach(row -> row.applyTo(database))));
-            page.forEach(this::markApplied);
+            isWritable = true;
         }
-        isWritable = true;
+    }
+
+    private synchronized void applyEntries(List<JournalEntry> entries) {
+        database.runInTransaction(
+                () -> entries.forEach(entry -> entry.decodeRows().forEach(row -> row.applyTo(database))));
+        entries.forEach(this::markApplied);
     }
 
     private void markApplied(JournalEntry entry) {
