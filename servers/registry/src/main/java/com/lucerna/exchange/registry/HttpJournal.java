@@ -38,6 +38,16 @@ public final class HttpJournal implements Journal {
     }
 
     @Override
+    public boolean discardJournal(JournalHead expectedHead) {
+        try {
+            return client.postResource("discards", expectedHead, Boolean.class);
+        } catch (RegistryRefusalException _) {
+            // The mirror of an earlier release has no such route.
+            return false;
+        }
+    }
+
+    @Override
     public void close() {
         client.close();
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.registry;
 
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.registry.journal.JournalEntry;
+import com.lucerna.exchange.registry.journal.JournalHead;
 import com.lucerna.exchange.settlement.RegistryTls;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,6 +28,7 @@ record MirrorRoutes(Journal journal) implements Routes {
                 journal.appendEntries(List.of(RegistryRoutes.parseJson(body, JournalEntry[].class)));
                 yield Map.of();
             }
+            case "POST discards" -> journal.discardJournal(RegistryRoutes.parseJson(body, JournalHead.class));
             default -> throw RegistryRoutes.createNotFound("the mirror has no route for uri=" + uri);
         };
     }

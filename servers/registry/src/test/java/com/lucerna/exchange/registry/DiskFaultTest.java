@@ -31,6 +31,8 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +88,64 @@ class DiskFaultTest {
     }
 
     @Test
+    void repairsAFlippedBitInAnyByteOfTheHeader() throws IOException {
+        for (int offset = 16; offset < 100; offset++) {
+            Path file = getFile(offset % 4 == 1 ? "mirror" : "local");
+            byte[] content = Files.readAllBytes(file);
+            content[offset] ^= 4;
+            Files.write(file, content);
+            restartAndTransfer();
+        }
+    }
+
+    @Test
+    void replacesAMirrorThatEndsWithAnUnconfirmedEntry() throws IOException {
+        byte[] confirmedContent = Files.readAllBytes(getFile("local"));
+        try (var stored = openRegistry(directory, GENESIS)) {
+            stored.getRegistry().fundAccounts(createFunding(99));
+        }
+        byte[] mirrorImage = Files.readAllBytes(getFile("mirror"));
+        replaceBothCopies(confirmedContent);
+        restartAndTransfer();
+
+        Files.write(getFile("mirror"), mirrorImage);
+        restartAndTransfer();
+        assertThat(directory.resolve("mirror/registry.db.diverged-1")).exists();
+        Files.delete(getFile("local"));
+        restartAndTransfer();
+    }
+
+    @Test
+    void servesReadsWhileAChangeWaitsForTheMirror() throws Exception {
+        var isStalling = new AtomicBoolean();
+        var appendStart = new CompletableFuture<Boolean>();
+        var mirrorReply = new CompletableFuture<Boolean>();
+        var mirror = new InterceptedJournal(new MemoryJournal(EXCHANGE_ID), append -> {
+            append.run();
+            if (isStalling.get() && appendStart.complete(true)) {
+                mirrorReply.join();
+            }
+        });
+        try (var registry = new SqliteRegistry(new MirroredJournal(new MemoryJournal(EXCHANGE_ID), mirror), GENESIS)) {
+            registry.catchUp();
+            JournalReceipt receipt = registry.renewReceipt(JournalReceipt.NONE);
+            isStalling.set(true);
+            var funding = CompletableFuture.runAsync(() -> fundVault(registry), Thread::startVirtualThread);
+            appendStart.join();
+            try {
+                var reads = CompletableFuture.supplyAsync(
+                        () -> List.of(registry.getDeposits(0, 10), registry.renewReceipt(receipt)),
+                        Thread::startVirtualThread);
+                assertThat(reads.get(20, TimeUnit.SECONDS)).isEqualTo(List.of(List.of(), receipt));
+            } finally {
+                mirrorReply.complete(true);
+            }
+            funding.join();
+            assertThat(registry.getDeposits(0, 10)).hasSize(1);
+        }
+    }
+
+    @Test
     void ignoresTheWriteAheadLogOfAnotherDatabase() throws Exception {
         restartAndTransfer();
         Path otherFile = directory.resolve("other.db");
@@ -127,7 +187,7 @@ class DiskFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4, 5})
+    @ValueSource(ints = {2, 4, 5})
     void refusesCopiesWithDifferentHistories(int otherFundingCount) throws IOException {
         try (var other = openRegistry(directory.resolve("other"), GENESIS)) {
             for (int count = 0; count < otherFundingCount; count++) {

@@ -259,6 +259,10 @@ class RegistryServerTest {
             checkLastAccountIsPaid(stored.getRegistry());
             assertThat(stored.getRegistry().getWallet(1).balance()).isEqualTo(FundingRequest.MAX_GRANT_COUNT);
         }
+        try (var journal = new HttpJournal(uri, context)) {
+            assertThat(journal.discardJournal(journal.getHead())).isTrue();
+            assertThat(journal.getHead().entryCount()).isZero();
+        }
     }
 
     private static void waitForBytes(UploadBudget uploads, long expectedBytes) throws InterruptedException {

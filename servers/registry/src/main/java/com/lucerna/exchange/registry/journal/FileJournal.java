@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 public final class FileJournal implements Journal {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileJournal.class);
 
+    /** A file up to this version may be of a later release. A higher value is a damaged header. */
+    private static final int MAX_PLAUSIBLE_SCHEMA_VERSION = SqliteJournal.SCHEMA_VERSION + 3;
+
     private final Path file;
     private final String exchangeId;
     private @Nullable SqliteJournal journal;
@@ -45,6 +48,19 @@ public final class FileJournal implements Journal {
             opened.appendEntries(entries);
             return true;
         });
+    }
+
+    @Override
+    public synchronized boolean discardJournal(JournalHead expectedHead) {
+        if (!getHead().equals(expectedHead)) {
+            throw new RegistryUnavailableException("the journal no longer ends at " + expectedHead);
+        }
+        close();
+        LOGGER.error(
+                "file={} ends with an unconfirmed entry, and was renamed to {}",
+                file,
+                DatabaseFiles.archiveDatabase(file, "diverged"));
+        return true;
     }
 
     @Override
@@ -98,6 +114,8 @@ public final class FileJournal implements Journal {
             long version = database.queryLong("PRAGMA user_version");
             if (version == 0) {
                 SqliteJournal.createSchema(database, exchangeId);
+            } else if (version < 0 || version > MAX_PLAUSIBLE_SCHEMA_VERSION) {
+                throw new DamagedJournalException("no release has schemaVersion=" + version);
             } else if (version != SqliteJournal.SCHEMA_VERSION) {
                 throw new UserInputException(file + " has schemaVersion=" + version + "; this release reads 1 and "
                         + SqliteJournal.SCHEMA_VERSION);

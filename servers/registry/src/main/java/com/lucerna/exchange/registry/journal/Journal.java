@@ -12,6 +12,11 @@ public interface Journal extends AutoCloseable {
     /** Appends all of {@code entries} durably, or none. The first must follow the head. */
     void appendEntries(List<JournalEntry> entries);
 
+    /** Moves the entries, which must end at {@code expectedHead}, out of this journal. Returns false if it does not support that. */
+    default boolean discardJournal(JournalHead expectedHead) {
+        return false;
+    }
+
     @Override
     default void close() {}
 }

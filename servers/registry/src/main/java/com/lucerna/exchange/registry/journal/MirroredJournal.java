@@ -33,6 +33,11 @@ public final class MirroredJournal implements AutoCloseable {
     public JournalHead synchronizeCopies() {
         JournalHead localHead = local.getHead();
         JournalHead mirrorHead = mirror.getHead();
+        if (!mirrorHead.equals(localHead)
+                && endsWithUnconfirmedEntry(mirrorHead, localHead)
+                && mirror.discardJournal(mirrorHead)) {
+            mirrorHead = mirror.getHead();
+        }
         return localHead.entryCount() < mirrorHead.entryCount()
                 ? copyEntries(mirror, mirrorHead, local, localHead)
                 : copyEntries(local, localHead, mirror, mirrorHead);
@@ -62,6 +67,23 @@ public final class MirroredJournal implements AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(local, mirror);
+    }
+
+    /**
+     * The mirror is written first, so an image of it can end with one entry that never reached the local copy. That entry was not
+     * confirmed if the local copy has another in its position.
+     */
+    private boolean endsWithUnconfirmedEntry(JournalHead mirrorHead, JournalHead localHead) {
+        long sharedCount = mirrorHead.entryCount() - 1;
+        if (sharedCount < 1 || sharedCount >= localHead.entryCount()) {
+            return false;
+        }
+        return local.readEntries(sharedCount).stream()
+                .limit(1)
+                .filter(localEntry -> !localEntry.computeHead().equals(mirrorHead))
+                .anyMatch(localEntry -> mirror.readEntries(sharedCount).stream()
+                        .limit(1)
+                        .anyMatch(mirrorEntry -> mirrorEntry.previousHead().equals(localEntry.previousHead())));
     }
 
     private JournalHead copyEntries(Journal source, JournalHead sourceHead, Journal target, JournalHead targetHead) {

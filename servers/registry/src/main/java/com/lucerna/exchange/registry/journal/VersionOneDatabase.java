@@ -92,6 +92,10 @@ public final class VersionOneDatabase {
         Path logFile = DatabaseFiles.addSuffix(journalFile, "-wal");
         try (InputStream input = Files.newInputStream(journalFile)) {
             byte[] header = input.readNBytes(WRITE_VERSION_OFFSET + 1);
+            if (header.length > WRITE_VERSION_OFFSET && Byte.toUnsignedInt(header[WRITE_VERSION_OFFSET]) > 2) {
+                // SQLite would open the file read-only, and fail each append.
+                throw new DamagedJournalException("the header has writeVersion=" + header[WRITE_VERSION_OFFSET]);
+            }
             if (logFile.toFile().length() > 0
                     && (header.length <= WRITE_VERSION_OFFSET || header[WRITE_VERSION_OFFSET] != 2)) {
                 throw new DamagedJournalException(logFile + " is the write-ahead log of another database");
