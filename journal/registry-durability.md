@@ -56,7 +56,8 @@ does not sync its receipt, to keep syncs off the log's disk, so after a power lo
 
 The refusal needed a way out, because every real backup is old. An accepted loss is an entry that voids the earlier receipts.
 
-## Limits
+## Later changes
 
-A mirror that is put back to an image with an entry that was
-never confirmed, after another took its number, has a different history: the registry stops, and a person removes it.
+The wait of 2 s and the unsynced receipts were wrong: see [kb01](bugs/kb01-claim-paid-twice.md). An accepted loss now
+[restores deposits](bugs/kb06-accept-loss-drops-deposit.md), and a mirror image with an unconfirmed entry is
+[replaced](bugs/kb22-mirror-with-unconfirmed-entry.md).

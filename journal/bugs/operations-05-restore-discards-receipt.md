@@ -14,7 +14,8 @@ replayed an archive from its newest snapshot, although it must produce the snaps
 ([kb06](kb06-accept-loss-drops-deposit.md)), and the restore leaves those files in place. A backup or an archive has no receipt, so the
 source's deposit cursor is compared too. The refusal prints the options with which `registry --accept-loss` covers those deposits. The
 registry makes the same comparison with the leader after each of its starts ([kb01](kb01-claim-paid-twice.md)). An archive whose newest
-snapshot is after the registered checkpoint is replayed from its oldest.
+snapshot is after the registered checkpoint is replayed from its oldest; a second tester found that failure too. If even the oldest is later, the restore
+is still refused.
 
 **Cost.** `registry --accept-loss` has two new options.
 
