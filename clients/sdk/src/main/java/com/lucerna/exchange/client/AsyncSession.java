@@ -171,13 +171,61 @@ public final class AsyncSession {
 
     /**
      * Keeps a market's book from its full feed, and calls {@code onUpdate} after each change while it is complete. An
-     * unknown market is reported to the listener as a rejected subscription.
+     * unknown market is reported to the listener as a rejected subscription. Several callbacks and a subscription can share a market.
      */
     public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
-        var book = new BookSynchronizer(
-                this, group, marketId, onUpdate, () -> observer.onSubscription(FeedKind.MARKET, marketId, false));
-        books.put(marketId, book);
-        book.restartSnapshot();
+        BookSynchronizer book = books.get(marketId);
+        if (book == null || book.hasLostStream()) {
+            removeBook(marketId);
+            book = new BookSynchronizer(this, group, marketId, () -> reportRejection(FeedKind.MARKET, marketId));
+            books.put(marketId, book);
+            book.restartSnapshot();
+        }
+        book.addUpdateHandler(onUpdate);
+    }
+
+    private void removeBook(int marketId) {
+        BookSynchronizer book = books.remove(marketId);
+        if (book != null) {
+            book.abandonSnapshot();
+        }
+    }
+
+    private void reportRejection(FeedKind feed, int marketId) {
+        if (feed == FeedKind.MARKET) {
+            removeBook(marketId);
+        }
+        observer.onSubscription(feed, marketId, false);
+    }
+
+    /**
+     * Subscribes to a stream from its next event, and returns a future that completes once the stream runs. It fails with
+     * {@code QueryRejected} if the gateway rejects the subscription, and with {@code Refused} after {@code timeoutMs}; a
+     * subscription that this call made is then withdrawn.
+     */
+    public CompletableFuture<Void> startSubscription(FeedKind feed, int marketId, long timeoutMs) {
+        if (session.isClosed()) {
+            return CompletableFuture.failedFuture(createRefusal(Refusal.NOT_CONNECTED, 0));
+        }
+        boolean isNew = !session.isSubscribed(feed, marketId);
+        session.subscribe(feed, marketId, 0);
+        var result = new CompletableFuture<Void>();
+        var _ = session.getSubscriptionStart(feed, marketId).thenAccept(isRunning -> {
+            if (isRunning) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(
+                        session.isClosed()
+                                ? createRefusal(Refusal.NOT_CONNECTED, 0)
+                                : new ExchangeException.QueryRejected(ResultCode.NOT_PERMITTED));
+            }
+        });
+        scheduleTask(Math.max(1, timeoutMs), () -> {
+            if (result.completeExceptionally(createRefusal(Refusal.NOT_CONNECTED, 0)) && isNew) {
+                session.unsubscribe(feed, marketId);
+            }
+        });
+        return result;
     }
 
     /** Gives the events and gaps of the {@code ACCOUNT} feed to {@code listener} too. */
@@ -286,7 +334,11 @@ public final class AsyncSession {
 
         @Override
         public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
-            observer.onSubscription(feed, marketId, isAccepted);
+            if (isAccepted) {
+                observer.onSubscription(feed, marketId, true);
+            } else {
+                reportRejection(feed, marketId);
+            }
         }
 
         @Override

@@ -1,16 +1,20 @@
 package com.lucerna.exchange.client;
 
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
  * Joins a market's feed. The pages of the book are read at different sequence numbers, so it subscribes from that of
- * the first page, holds the events until the last page is in, and reports the book once it has passed them all.
+ * the first page, holds the events until the last page is in, and reports the book once it has passed them all. It
+ * never replaces a subscription, because the listener shares it: if there is one, it reads the pages once that runs.
  */
 final class BookSynchronizer {
     private static final int MAX_HELD_BYTES = 256 << 20;
@@ -23,6 +27,8 @@ final class BookSynchronizer {
         long firstPageSequence = -1;
         long lastPageSequence;
         boolean hasAllPages;
+        /** Whether the subscription was running when the first page was requested. */
+        boolean isStreamRunning;
 
         Attempt(int marketId) {
             book = new OrderBookReplica(marketId);
@@ -33,27 +39,51 @@ final class BookSynchronizer {
     private final SessionGroup group;
     private final Runnable onRejection;
     private final int marketId;
-    private final Consumer<OrderBookReplica> onUpdate;
+    private final List<Consumer<OrderBookReplica>> updateHandlers = new ArrayList<>();
     private Attempt attempt;
 
-    BookSynchronizer(
-            AsyncSession session,
-            SessionGroup group,
-            int marketId,
-            Consumer<OrderBookReplica> onUpdate,
-            Runnable onRejection) {
+    BookSynchronizer(AsyncSession session, SessionGroup group, int marketId, Runnable onRejection) {
         this.group = group;
         this.onRejection = onRejection;
         this.session = session;
         this.marketId = marketId;
-        this.onUpdate = onUpdate;
+
         this.attempt = new Attempt(marketId);
     }
 
-    void restartSnapshot() {
+    void addUpdateHandler(Consumer<OrderBookReplica> onUpdate) {
+        updateHandlers.add(onUpdate);
+        if (isComplete()) {
+            onUpdate.accept(attempt.book);
+        }
+    }
+
+    /** Returns whether the subscription that this book followed has ended. */
+    boolean hasLostStream() {
+        return (attempt.isStreamRunning || attempt.firstPageSequence >= 0) && !isSubscribed();
+    }
+
+    private boolean isSubscribed() {
+        return session.getSession().isSubscribed(FeedKind.MARKET, marketId);
+    }
+
+    /** Ignores the replies to the reads in flight. */
+    void abandonSnapshot() {
         attempt = new Attempt(marketId);
-        session.getSession().unsubscribe(FeedKind.MARKET, marketId);
-        readPage(attempt, new byte[0]);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void restartSnapshot() {
+        abandonSnapshot();
+        Attempt startedAttempt = attempt;
+        var _ = session.getSession()
+                .getSubscriptionStart(FeedKind.MARKET, marketId)
+                .thenAccept(isRunning -> {
+                    if (startedAttempt == attempt) {
+                        attempt.isStreamRunning = isRunning;
+                        readPage(attempt, new byte[0]);
+                    }
+                });
     }
 
     @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"}) // The last stage handles every failure.
@@ -67,7 +97,7 @@ final class BookSynchronizer {
                 .whenComplete((_, failure) -> {
                     if (failure instanceof ExchangeException.Refused) {
                         retryPage(readingAttempt, cursor);
-                    } else if (failure instanceof ExchangeException.QueryRejected) {
+                    } else if (failure instanceof ExchangeException.QueryRejected && readingAttempt == attempt) {
                         onRejection.run();
                     }
                 });
@@ -84,8 +114,14 @@ final class BookSynchronizer {
 
     private void handlePage(BookReplyDecoder page, byte[] cursor) {
         if (attempt.firstPageSequence < 0) {
+            if (!isSubscribed()) {
+                session.getSession().subscribe(FeedKind.MARKET, marketId, page.sequence() + 1);
+            } else if (!attempt.isStreamRunning) {
+                // A subscription that was made meanwhile may start after this page.
+                restartSnapshot();
+                return;
+            }
             attempt.firstPageSequence = page.sequence();
-            session.getSession().subscribe(FeedKind.MARKET, marketId, page.sequence() + 1);
         } else if (page.sequence() < attempt.firstPageSequence) {
             // A lagging operator answered: the events that would correct this page precede the subscription.
             retryPage(attempt, cursor);
@@ -107,7 +143,9 @@ final class BookSynchronizer {
         for (int offset = 0;
                 offset < attempt.heldEvents.getLength();
                 offset = MessageList.getNextItemOffset(events, offset)) {
-            attempt.book.applyEvent(events, offset + MessageList.LENGTH_BYTES);
+            if (!applyEvent(events, offset + MessageList.LENGTH_BYTES)) {
+                return;
+            }
         }
         attempt.heldEvents.clear();
         reportIfComplete();
@@ -115,18 +153,36 @@ final class BookSynchronizer {
 
     void handleEvent(DirectBuffer buffer, int offset, int length) {
         if (attempt.hasAllPages) {
-            attempt.book.applyEvent(buffer, offset);
-            reportIfComplete();
+            if (StreamEvents.getSequence(buffer, offset) > attempt.book.getSequence() && applyEvent(buffer, offset)) {
+                reportIfComplete();
+            }
         } else if (attempt.heldEvents.getLength() > MAX_HELD_BYTES) {
             restartSnapshot();
-        } else if (attempt.firstPageSequence >= 0) {
+        } else {
             attempt.heldEvents.append(buffer, offset, length);
         }
     }
 
+    /** Skips an event that the book reflects. Restarts the snapshot and returns false if an earlier event is missing. */
+    private boolean applyEvent(DirectBuffer buffer, int offset) {
+        long sequence = StreamEvents.getSequence(buffer, offset);
+        long expectedSequence = attempt.book.getSequence() + 1;
+        if (sequence == expectedSequence) {
+            attempt.book.applyEvent(buffer, offset);
+        } else if (sequence > expectedSequence) {
+            restartSnapshot();
+        }
+        return sequence <= expectedSequence;
+    }
+
+    private boolean isComplete() {
+        return attempt.hasAllPages && attempt.book.getSequence() >= attempt.lastPageSequence;
+    }
+
     private void reportIfComplete() {
-        if (attempt.book.getSequence() >= attempt.lastPageSequence) {
-            onUpdate.accept(attempt.book);
+        // A handler may add another one, which is called then.
+        for (int index = 0, count = updateHandlers.size(); index < count && isComplete(); index++) {
+            updateHandlers.get(index).accept(attempt.book);
         }
     }
 }

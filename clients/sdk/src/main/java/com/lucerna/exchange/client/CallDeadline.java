@@ -36,6 +36,13 @@ final class CallDeadline {
         }
     }
 
+    /** Returns whether {@code future} completes before the deadline. */
+    boolean awaitCompletion(CompletableFuture<?> future) {
+        return future.handle((_, _) -> true)
+                .completeOnTimeout(false, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
     /** Waits for the refusal's retry time, or returns false at once if a retry cannot succeed before the deadline. */
     boolean awaitRetry(ExchangeException.Refused refusal) {
         long delayNs = TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_RETRY_DELAY_MS, refusal.getRetryAfterMs()));

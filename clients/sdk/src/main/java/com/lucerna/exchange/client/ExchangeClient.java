@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
 public final class ExchangeClient implements AutoCloseable {
     /** Twice the default request lifetime, after which a request cannot execute any more. */
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    private record Submission(long batchNumber, List<CompletableFuture<CommandResult>> outcomes) {}
 
     private final SessionThread thread;
     private final AsyncSession session;
@@ -77,8 +80,8 @@ public final class ExchangeClient implements AutoCloseable {
     }
 
     /**
-     * Makes blocking calls submit a refused or expired command again until the timeout. That is off by default, because a
-     * resubmitted order can execute after a cancellation that another thread sent later.
+     * Makes blocking calls submit a refused or expired command again until the timeout. A call stops repeating once this
+     * client has submitted a later command, unless both are new orders or both are cancellations.
      */
     public ExchangeClient enableResubmission() {
         isResubmissionEnabled = true;
@@ -98,11 +101,16 @@ public final class ExchangeClient implements AutoCloseable {
     /** As {@link #call}, for an action that only reads. It is repeated while it is refused, until the timeout. */
     public <T> T read(Function<AsyncSession, CompletableFuture<T>> query) {
         var deadline = new CallDeadline(timeout);
+        CompletableFuture<T> attempt = callAsync(query);
         while (true) {
             try {
-                return call(query);
+                return awaitResult(attempt);
             } catch (ExchangeException.Refused refusal) {
                 if (!awaitRetry(deadline, refusal)) {
+                    throw refusal;
+                }
+                attempt = callAsync(query);
+                if (!deadline.awaitCompletion(attempt)) {
                     throw refusal;
                 }
             }
@@ -136,11 +144,12 @@ public final class ExchangeClient implements AutoCloseable {
     public List<CommandResult> executeBatch(Commands commands) {
         var deadline = new CallDeadline(timeout);
         try {
+            Submission submission = call(async -> CompletableFuture.completedFuture(submitCopy(async, commands)));
             while (true) {
                 List<CompletableFuture<CommandResult>> outcomes = new ArrayList<>();
                 List<CommandResult> results = new ArrayList<>();
                 List<ExchangeException> failures = new ArrayList<>();
-                for (CompletableFuture<CommandResult> outcome : submit(commands.copyBatch())) {
+                for (CompletableFuture<CommandResult> outcome : submission.outcomes()) {
                     try {
                         results.add(deadline.awaitFinalResult(outcome));
                         outcomes.add(CompletableFuture.completedFuture(results.getLast()));
@@ -163,10 +172,31 @@ public final class ExchangeClient implements AutoCloseable {
                         || !awaitRetry(deadline, (ExchangeException.Refused) failures.getFirst())) {
                     throw failures.getFirst();
                 }
+                Optional<Submission> repeated = resubmit(submission, commands);
+                if (repeated.isPresent()) {
+                    submission = repeated.get();
+                } else if (failures.isEmpty()) {
+                    return results;
+                } else {
+                    throw failures.getFirst();
+                }
             }
         } finally {
             commands.getList().clear();
         }
+    }
+
+    private static Submission submitCopy(AsyncSession async, Commands commands) {
+        List<CompletableFuture<CommandResult>> outcomes = async.submit(commands.copyBatch());
+        return new Submission(async.getSession().submissionOrder.getLastBatchNumber(), outcomes);
+    }
+
+    /** Returns nothing if {@code commands} would follow a later command that they must precede. */
+    private Optional<Submission> resubmit(Submission previous, Commands commands) {
+        return call(async -> CompletableFuture.completedFuture(
+                async.getSession().submissionOrder.canResubmit(previous.batchNumber())
+                        ? Optional.of(submitCopy(async, commands))
+                        : Optional.empty()));
     }
 
     public CommandResult placeOrder(OrderRequest order) {
@@ -223,9 +253,9 @@ public final class ExchangeClient implements AutoCloseable {
         return read(AsyncSession::readStatistics);
     }
 
-    /** Subscribes the listener given at {@code connect} to a stream, from its next event. */
+    /** Subscribes the listener given at {@code connect} to a stream, and returns once that runs, so no later event is missed. See {@link AsyncSession#startSubscription}. */
     public void subscribe(FeedKind feed, int marketId) {
-        run(async -> async.getSession().subscribe(feed, marketId, 0));
+        call(async -> async.startSubscription(feed, marketId, timeout.toMillis()));
     }
 
     /** See {@link AsyncSession#watchBook}. */

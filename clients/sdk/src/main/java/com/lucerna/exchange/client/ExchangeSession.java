@@ -6,6 +6,7 @@ import com.lucerna.exchange.client.connection.FrameCodecs;
 import com.lucerna.exchange.client.connection.GatewayConnector;
 import com.lucerna.exchange.client.request.PendingReads;
 import com.lucerna.exchange.client.request.RequestSender;
+import com.lucerna.exchange.client.request.SubmissionOrder;
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.client.stream.Subscriptions;
 import com.lucerna.exchange.protocol.Limits;
@@ -18,7 +19,6 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
-import com.lucerna.exchange.protocol.sbe.LogoutEncoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
@@ -28,6 +28,7 @@ import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,10 @@ public final class ExchangeSession {
 
     private static final int HEARTBEAT_INTERVAL_MS = 5_000;
     private static final int IDLE_TIMEOUT_MS = 15_000;
+    /** A gateway refuses a read that it has held for this long. */
+    private static final int GATEWAY_READ_TIMEOUT_MS = 5_000;
 
+    final SubmissionOrder submissionOrder = new SubmissionOrder();
     private final SessionGroup group;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -69,6 +73,7 @@ public final class ExchangeSession {
     /** Whether this session has reported a request as unknown by itself, and has had no reply since. */
     private boolean isReplyOverdue;
 
+    private boolean isProbeSent;
     private int accountId;
     private long logTimeOffsetMs;
     private long lastSendMs;
@@ -105,6 +110,7 @@ public final class ExchangeSession {
         MessageListWriter list = commands.getList();
         try {
             commands.checkFrameLimits();
+            submissionOrder.recordBatch(list);
             if (!hasLoggedIn
                     || isClosed
                     || requests.getPendingCount() + list.getMessageCount() > options.maxPendingRequests()) {
@@ -133,7 +139,7 @@ public final class ExchangeSession {
     /**
      * Subscribes to a stream. One session takes either {@code ACCOUNT} or {@code FILLS}, both with market 0.
      *
-     * @param fromSequence the first event expected, or 0 for the next one
+     * @param fromSequence the first event expected, or 0 for the next one, which leaves an existing subscription as it is
      */
     public void subscribe(FeedKind feed, int marketId, long fromSequence) {
         if (feed == FeedKind.MARKET
@@ -145,6 +151,18 @@ public final class ExchangeSession {
         ExchangeSession target = selectSession(feed);
         target.scheduleFlush();
         target.subscriptions.addSubscription(feed, marketId, fromSequence, 0, 0, target.getLink());
+    }
+
+    boolean isSubscribed(FeedKind feed, int marketId) {
+        return selectSession(feed).subscriptions.hasSubscription(feed, marketId);
+    }
+
+    /**
+     * Returns a future of true once the subscription runs: from then on each event is delivered, or a gap is reported. Its
+     * value is false if there is no such subscription, or if it ends first.
+     */
+    public CompletableFuture<Boolean> getSubscriptionStart(FeedKind feed, int marketId) {
+        return selectSession(feed).subscriptions.getStart(feed, marketId);
     }
 
     private void openMarketData() {
@@ -183,14 +201,13 @@ public final class ExchangeSession {
         target.subscriptions.removeSubscription(feed, marketId, target.getLink());
     }
 
-    /** Goes offline until {@link #connect()}, without cancel-on-disconnect. Unanswered requests are kept. */
+    /** Goes offline until {@link #connect()}, without cancel-on-disconnect if the group runs until {@link SessionGroup#getLogoutCompletion()}. Unanswered requests are kept. */
     public void logOut() {
         flush();
-        Link link = detachLink();
-        if (link != null) {
-            codecs.sendMessage(link, codecs.writer.begin(new LogoutEncoder()));
-            link.close();
+        if (marketData != null) {
+            marketData.logOut();
         }
+        connector.logOut();
     }
 
     /**
@@ -221,6 +238,7 @@ public final class ExchangeSession {
             logOut();
             isClosed = true;
             expireHeldRequests(Long.MAX_VALUE);
+            subscriptions.abortStarts();
             if (marketData != null) {
                 marketData.close();
             }
@@ -310,6 +328,7 @@ public final class ExchangeSession {
                         nowMs - options.holdTimeoutMs(), sequence -> listener.onRefused(sequence, refusal, 0));
             }
             reportOverdueRequests(nowMs);
+            superviseReads(link, nowMs);
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
             }
@@ -331,6 +350,26 @@ public final class ExchangeSession {
         }
     }
 
+    /**
+     * A healthy gateway holds a read for longer than {@code responseTimeoutMs} if a follower or an archive is slow. A probe
+     * distinguishes that from a silent gateway. A resend restarts the gateway's timeout, so the total is bounded here.
+     */
+    private void superviseReads(Link link, long nowMs) {
+        if (reads.isEmpty()) {
+            return;
+        }
+        if (!isProbeSent
+                && !requests.isAwaitingReply()
+                && !isReplyOverdue
+                && nowMs - silenceStartMs > options.responseTimeoutMs() / 2) {
+            isProbeSent = true;
+            reads.sendProbe(link);
+            scheduleFlush();
+        }
+        reads.listReadIds(nowMs - GATEWAY_READ_TIMEOUT_MS - options.responseTimeoutMs())
+                .forEach(readId -> answers.refuseRead(readId, Refusal.OVERLOADED));
+    }
+
     private void expireHeldRequests(long submitTimeMs) {
         if (requests.getPendingCount() > 0) {
             requests.reportSentAsUnknown(submitTimeMs);
@@ -350,6 +389,7 @@ public final class ExchangeSession {
             return;
         }
         accountId = reply.accountId();
+        isProbeSent = false;
         isReplyOverdue = false;
         lastReceiveMs = group.getNowMs();
         silenceStartMs = lastReceiveMs;
@@ -403,8 +443,12 @@ public final class ExchangeSession {
                 moveIfCutOff(unknown.isCutOff() == Flag.YES);
             }
             case ReadReplyDecoder.TEMPLATE_ID -> {
-                connector.handleService();
-                answers.handleReadReply(Messages.wrapDecoder(codecs.readReply, buffer, offset));
+                if (Messages.wrapDecoder(codecs.readReply, buffer, offset).readId() == PendingReads.PROBE_READ_ID) {
+                    isProbeSent = false;
+                } else {
+                    connector.handleService();
+                    answers.handleReadReply(codecs.readReply);
+                }
             }
             case ReadRefusedDecoder.TEMPLATE_ID -> {
                 var refused = Messages.wrapDecoder(new ReadRefusedDecoder(), buffer, offset);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,7 @@ public final class SessionGroup implements Agent {
             new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
     private long nowNs;
     private long lastTimerNs;
+    private long lastLogoutCheckMs;
     private int timerIndex;
 
     private record DelayedTask(long dueMs, Runnable action) {}
@@ -39,6 +41,7 @@ public final class SessionGroup implements Agent {
         this.nowNs = nanoClock.nanoTime();
         this.lastTimerNs = nowNs;
         context.setNowNs(nowNs);
+        lastLogoutCheckMs = context.getNowMs();
     }
 
     /** Creates a session, which stays offline until {@link ExchangeSession#connect()}. */
@@ -54,6 +57,10 @@ public final class SessionGroup implements Agent {
         context.setNowNs(nowNs);
         int workCount = flush() + network.poll();
         runTimers();
+        if (getNowMs() - lastLogoutCheckMs >= TimeUnit.NANOSECONDS.toMillis(TIMER_PERIOD_NS)) {
+            lastLogoutCheckMs = getNowMs();
+            context.logouts.closeExpiredLinks(lastLogoutCheckMs);
+        }
         while (!delayedTasks.isEmpty() && delayedTasks.element().dueMs() <= getNowMs()) {
             delayedTasks.remove().action().run();
         }
@@ -91,6 +98,14 @@ public final class SessionGroup implements Agent {
         delayedTasks.add(new DelayedTask(getNowMs() + delayMs, action));
     }
 
+    /**
+     * Returns a future that completes when the gateways have answered the logouts sent so far, or these have timed out. Call
+     * {@link #doWork()} until then, or cancel-on-disconnect may fire.
+     */
+    public CompletableFuture<Void> getLogoutCompletion() {
+        return context.logouts.getCompletion();
+    }
+
     /** Ends every open session without a logout, and gives each pending request an outcome. */
     public void failSessions(String reason, Consumer<Throwable> errorHandler) {
         for (ExchangeSession session : List.copyOf(sessions)) {
@@ -102,6 +117,7 @@ public final class SessionGroup implements Agent {
                 errorHandler.accept(listenerFailure);
             }
         }
+        context.logouts.closeExpiredLinks(Long.MAX_VALUE);
     }
 
     void scheduleFlush(ExchangeSession session) {

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemEpochClock;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** A thread that runs a {@link SessionGroup} on real sockets, and tasks from other threads. */
 public final class SessionThread implements AutoCloseable {
@@ -25,6 +26,7 @@ public final class SessionThread implements AutoCloseable {
     private final AgentLoop loop;
     private final SessionGroup group;
     private volatile boolean isClosed;
+    private volatile @Nullable Thread agentThread;
 
     /** Starts the thread. Gateways must present a certificate signed by the authority in {@code authorityFile}. */
     public SessionThread(String name, Path authorityFile) {
@@ -83,13 +85,24 @@ public final class SessionThread implements AutoCloseable {
         return isClosed;
     }
 
+    /** Stops the thread. Called from another thread, it first waits for the logouts of the sessions that were closed. */
     @Override
     public void close() {
+        if (!Thread.currentThread().equals(agentThread)) {
+            submitTask(SessionGroup::getLogoutCompletion)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
         stopAcceptingTasks();
         loop.close();
     }
 
     private final class TaskAgent implements Agent {
+        @Override
+        public void onStart() {
+            agentThread = Thread.currentThread();
+        }
+
         @Override
         public int doWork() {
             int workCount = runTasks();

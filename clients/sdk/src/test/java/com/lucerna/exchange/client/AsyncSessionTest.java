@@ -3,6 +3,7 @@ package com.lucerna.exchange.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageWriter;
@@ -11,6 +12,9 @@ import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
@@ -18,6 +22,8 @@ import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
@@ -25,10 +31,13 @@ import com.lucerna.exchange.protocol.sbe.RebalanceEncoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,14 +57,18 @@ final class AsyncSessionTest {
 
     private final ScriptedNetwork network = new ScriptedNetwork();
     private final List<String> notifications = new ArrayList<>();
+    private final List<Long> eventSequences = new ArrayList<>();
     private long nowMs = 1_000_000;
     private final SessionGroup group =
             new SessionGroup(network, () -> TimeUnit.MILLISECONDS.toNanos(nowMs), () -> nowMs, new SplittableRandom(1));
     private final AsyncSession session = new AsyncSession(
             group,
             SessionOptions.createDefault(
-                    List.of(InetSocketAddress.createUnresolved("a", 1), InetSocketAddress.createUnresolved("b", 1)),
-                    new ApiKey(7, "secret")),
+                            List.of(
+                                    InetSocketAddress.createUnresolved("a", 1),
+                                    InetSocketAddress.createUnresolved("b", 1)),
+                            new ApiKey(7, "secret"))
+                    .withCancelOnDisconnect(true),
             new SessionListener() {
                 @Override
                 public void onFailure(String reason) {
@@ -67,6 +80,11 @@ final class AsyncSessionTest {
                     if (!isAccepted) {
                         notifications.add("rejected marketId=" + marketId);
                     }
+                }
+
+                @Override
+                public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
+                    eventSequences.add(StreamEvents.getSequence(buffer, offset));
                 }
 
                 @Override
@@ -329,6 +347,183 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void keepsTheConnectionOpenUntilTheGatewayHasReadTheLogout() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        link.isLogoutAnswered = false;
+        submitCancels(1, 2, 3);
+        session.close();
+        for (int sequence = 1; sequence <= 3; sequence++) {
+            advanceTime(1_500);
+            deliverResult(link, sequence);
+        }
+        assertThat(link.takeFrames(LogoutDecoder.TEMPLATE_ID)).hasSize(1);
+        assertThat(link.isOpen()).isTrue();
+
+        link.deliver(
+                new ClosingEncoder(),
+                closing -> closing.reason(CloseReason.LOGGED_OUT).message(""));
+        advanceTime(1);
+        assertThat(link.isOpen()).isFalse();
+    }
+
+    @Test
+    void stopsAwaitingTheLogoutAtASilentGateway() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        link.isLogoutAnswered = false;
+        session.close();
+        advanceTime(1_900);
+        assertThat(link.isOpen()).isTrue();
+        link.deliver(new HeartbeatEncoder(), _ -> {});
+        advanceTime(200);
+        assertThat(link.isOpen()).isFalse();
+    }
+
+    @Test
+    void logsOutOfALoginThatIsInFlightAtTheClose() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        first.deliver(new RebalanceEncoder(), _ -> {});
+        advanceTime(1);
+        ScriptedLink second = network.links.getLast();
+        second.deliver(new HelloEncoder(), _ -> {});
+        advanceTime(1);
+        session.close();
+        advanceTime(1);
+        assertThat(second.takeFrames(LogoutDecoder.TEMPLATE_ID)).isEmpty();
+
+        second.deliver(new LoginReplyEncoder(), reply -> reply.status(LoginStatus.ACCEPTED));
+        advanceTime(1);
+        assertThat(second.takeFrames(LogoutDecoder.TEMPLATE_ID)).hasSize(1);
+        assertThat(network.links).hasSize(2).noneMatch(ScriptedLink::isOpen);
+    }
+
+    @Test
+    void logsInAgainAtTheSameGatewayWhenAnAbandonedLoginTookTheSession() {
+        ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
+        first.deliver(
+                new ClosingEncoder(),
+                closing -> closing.reason(CloseReason.SUPERSEDED).message(""));
+        advanceTime(1);
+        assertThat(network.links).extracting(link -> link.address).containsExactly(first.address, first.address);
+    }
+
+    @Test
+    void keepsAGatewayThatAnswersProbesWhileAReadIsSlow() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        var read = session.readAccount();
+        advanceTime(1);
+        link.takeFrames(ReadDecoder.TEMPLATE_ID);
+        for (int step = 0; step < 50; step++) {
+            advanceTime(100);
+            rejectReads(link);
+        }
+        assertThat(link.isOpen()).isTrue();
+        assertThat(read).isNotDone();
+        advanceTime(2_200);
+        assertThat(link.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesAReadThatOutlivesSeveralConnections() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        var read = session.readAccount();
+        for (int count = 0; count < 8; count++) {
+            link.close();
+            link = answerLogin(LoginStatus.ACCEPTED, 0);
+            advanceTime(1_000);
+        }
+        assertThat(read).isCompletedExceptionally();
+        assertThat(read.exceptionNow()).hasMessage("refused: OVERLOADED");
+    }
+
+    @Test
+    void subscribeBesideAWatchedBookKeepsTheStreamPosition() {
+        List<Long> sequences = new ArrayList<>();
+        ScriptedLink link = startWatch(sequences);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        deliverBookEvent(link, 11, BookAction.ADD, 2, 100, 5);
+
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(sequences).containsExactly(10L, 11L);
+    }
+
+    @Test
+    void secondWatchOfABookServesBothCallbacks() {
+        List<Long> firstSequences = new ArrayList<>();
+        List<Long> secondSequences = new ArrayList<>();
+        ScriptedLink link = startWatch(firstSequences);
+        session.watchBook(3, book -> secondSequences.add(book.getSequence()));
+        deliverBookEvent(link, 11, BookAction.ADD, 2, 100, 5);
+
+        assertThat(firstSequences).containsExactly(10L, 11L);
+        assertThat(secondSequences).containsExactly(10L, 11L);
+    }
+
+    @ParameterizedTest(name = "isWatchFirst={0}")
+    @ValueSource(booleans = {true, false})
+    void watchedBookJoinsASubscriptionWithoutReplacingIt(boolean isWatchFirst) {
+        ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
+        List<Depth> depths = new ArrayList<>();
+        if (isWatchFirst) {
+            session.watchBook(3, book -> depths.add(book.getDepth(5)));
+        }
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        if (isWatchFirst) {
+            // This page precedes the start of the subscription, so the events after it may be missing.
+            deliverPage(orderLink, 5, 9, 90, new byte[0]);
+        } else {
+            session.watchBook(3, book -> depths.add(book.getDepth(5)));
+        }
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(acceptSubscription(link)).isZero();
+        deliverBookEvent(link, 9, BookAction.ADD, 7, 101, 5);
+        deliverBookEvent(link, 10, BookAction.REMOVE, 7, 101, 0);
+        deliverBookEvent(link, 11, BookAction.REDUCE, 1, 100, 2);
+        deliverPage(link, 10, 1, 100, new byte[0]);
+
+        assertThat(depths).containsExactly(new Depth(3, 11, List.of(new Depth.Level(100, 2)), List.of()));
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(link.takeFrames(UnsubscribeDecoder.TEMPLATE_ID)).isEmpty();
+    }
+
+    @Test
+    void readsOneSnapshotAfterAGapAndKeepsTheSubscription() {
+        List<Long> sequences = new ArrayList<>();
+        ScriptedLink link = startWatch(sequences);
+        link.deliver(
+                new SubscriptionReplyEncoder(),
+                reply -> reply.feed(FeedKind.MARKET).marketId(3).status(SubscriptionStatus.GAP));
+        deliverPage(link, 20, 1, 100, new byte[0]);
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).isEmpty();
+
+        // The stream's operator lags behind the page.
+        deliverBookEvent(link, 20, BookAction.ADD, 1, 100, 5);
+        deliverBookEvent(link, 21, BookAction.ADD, 2, 100, 5);
+        assertThat(sequences).containsExactly(10L, 20L, 21L);
+    }
+
+    @Test
+    void dropsDepthThatIsOlderThanThatOfThePreviousGateway() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribeDepth(3, 5, 20);
+        for (long[] sequences : new long[][] {{0, 200}, {195, 200, 201}}) {
+            link.deliver(
+                    new SubscriptionReplyEncoder(),
+                    reply -> reply.feed(FeedKind.DEPTH).marketId(3));
+            for (long sequence : sequences) {
+                link.deliver(new DepthReplyEncoder(), depth -> {
+                    depth.sequence(sequence).marketId(3).bidsCount(0);
+                    depth.asksCount(0);
+                });
+            }
+            advanceTime(1);
+            link.close();
+            link = answerLogin(LoginStatus.ACCEPTED, 0);
+        }
+        assertThat(eventSequences).containsExactly(0L, 200L, 201L);
+    }
+
+    @Test
     void resendsOnAnotherConnectionAfterATruncatedFrame() {
         ScriptedLink first = answerLogin(LoginStatus.ACCEPTED, 0);
         var result = submitCancels(1).getFirst();
@@ -447,5 +642,26 @@ final class AsyncSessionTest {
                 new ReadReplyEncoder(),
                 reply -> reply.readId(readId).putReply(writer.getBuffer(), 0, MessageWriter.getMessageLength(page)));
         advanceTime(1);
+    }
+
+    private static void rejectReads(ScriptedLink link) {
+        var writer = new MessageWriter();
+        int length = MessageWriter.getMessageLength(
+                writer.begin(new QueryErrorEncoder()).code(ResultCode.MALFORMED));
+        for (DirectBuffer frame : link.takeFrames(ReadDecoder.TEMPLATE_ID)) {
+            long readId = Messages.wrapDecoder(new ReadDecoder(), frame, 0).readId();
+            link.deliver(new ReadReplyEncoder(), reply -> reply.readId(readId).putReply(writer.getBuffer(), 0, length));
+        }
+    }
+
+    /** Watches market 3 from a page at sequence 10, and returns the market data link. */
+    private ScriptedLink startWatch(List<Long> reportedSequences) {
+        ScriptedLink orderLink = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.watchBook(3, book -> reportedSequences.add(book.getSequence()));
+        deliverPage(orderLink, 10, 1, 100, new byte[0]);
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        assertThat(acceptSubscription(link)).isEqualTo(11);
+        advanceTime(1);
+        return link;
     }
 }

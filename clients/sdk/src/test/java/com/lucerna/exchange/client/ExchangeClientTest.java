@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
 import com.lucerna.exchange.protocol.sbe.OutcomeUnknownEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
@@ -18,11 +22,18 @@ import com.lucerna.exchange.protocol.sbe.RefusedEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -42,6 +53,7 @@ final class ExchangeClientTest {
     void logIn() {
         var options = SessionOptions.createDefault(
                         List.of(InetSocketAddress.createUnresolved("a", 1)), new ApiKey(7, "secret"))
+                .withCancelOnDisconnect(true)
                 .withTimeouts(60_000, 60_000, 60_000);
         CompletableFuture<ExchangeClient> login = startCall(
                 () -> ExchangeClient.connect(thread, options, new SessionListener() {}, Duration.ofSeconds(60)));
@@ -128,6 +140,92 @@ final class ExchangeClientTest {
     }
 
     @Test
+    void doesNotResubmitAnOrderAfterALaterCancellation() {
+        CompletableFuture<CommandResult> call =
+                startCall(() -> client.enableResubmission().placeOrder(createOrder()));
+        long orderSequence = takeRequests().firstSequence();
+        client.submit(new Commands().cancelAllOrders(0, SideFilter.BOTH));
+        sendResult(takeRequests().firstSequence(), ResultCode.OK);
+        sendRefusal(orderSequence);
+
+        waitUntil(() -> call.isDone()
+                || !network.links
+                        .getLast()
+                        .takeFrames(RequestsDecoder.TEMPLATE_ID)
+                        .isEmpty());
+        assertThat(call).isCompletedExceptionally();
+        assertThat(call.exceptionNow()).isInstanceOf(ExchangeException.Refused.class);
+    }
+
+    @Test
+    void doesNotResubmitAnExpiredCancellationAfterALaterOrder() {
+        CompletableFuture<CommandResult> call = startCall(
+                () -> client.enableResubmission().execute(new Commands().cancelAllOrders(0, SideFilter.BOTH)));
+        long cancelSequence = takeRequests().firstSequence();
+        client.submit(new Commands().placeOrder(createOrder()));
+        takeRequests();
+        sendResult(cancelSequence, ResultCode.EXPIRED);
+
+        waitUntil(() -> call.isDone()
+                || !network.links
+                        .getLast()
+                        .takeFrames(RequestsDecoder.TEMPLATE_ID)
+                        .isEmpty());
+        assertThat(call).isCompletedWithValueMatching(result -> result.code() == ResultCode.EXPIRED);
+    }
+
+    @Test
+    void resubmitsAnOrderAfterALaterOrder() {
+        CompletableFuture<CommandResult> call =
+                startCall(() -> client.enableResubmission().placeOrder(createOrder()));
+        long orderSequence = takeRequests().firstSequence();
+        client.submit(new Commands().placeOrder(createOrder()));
+        takeRequests();
+        sendRefusal(orderSequence);
+        sendResult(takeRequests().firstSequence(), ResultCode.OK);
+
+        assertThat(call.join().sequence()).isEqualTo(orderSequence + 2);
+    }
+
+    @Test
+    void subscribeReturnsOnlyOnceTheStreamRuns() {
+        CompletableFuture<Boolean> call = startCall(this::subscribeToAccount);
+        takeFrame(SubscribeDecoder.TEMPLATE_ID);
+        assertThatThrownBy(() -> call.get(100, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        runOnLink(link -> link.deliver(new SubscriptionReplyEncoder(), reply -> reply.feed(FeedKind.ACCOUNT)));
+
+        assertThat(call.join()).isTrue();
+        assertThat(subscribeToAccount()).isTrue();
+    }
+
+    @Test
+    void subscribeThrowsARejection() {
+        CompletableFuture<Boolean> call = startCall(this::subscribeToAccount);
+        takeFrame(SubscribeDecoder.TEMPLATE_ID);
+        runOnLink(link -> link.deliver(
+                new SubscriptionReplyEncoder(),
+                reply -> reply.feed(FeedKind.ACCOUNT).status(SubscriptionStatus.REJECTED)));
+
+        assertThatThrownBy(call::join).hasCauseInstanceOf(ExchangeException.QueryRejected.class);
+    }
+
+    @Test
+    void closeReturnsOnlyAfterTheGatewayHasAnsweredTheLogout() {
+        runOnLink(link -> link.isLogoutAnswered = false);
+        CompletableFuture<Boolean> call = startCall(() -> {
+            client.close();
+            return true;
+        });
+        takeFrame(LogoutDecoder.TEMPLATE_ID);
+        assertThatThrownBy(() -> call.get(100, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        runOnLink(link -> link.deliver(
+                new ClosingEncoder(),
+                closing -> closing.reason(CloseReason.LOGGED_OUT).message("")));
+
+        assertThat(call.join()).isTrue();
+    }
+
+    @Test
     void repeatsARefusedRead() {
         byte[] query = Queries.encodeAccountQuery();
         CompletableFuture<String> call =
@@ -199,5 +297,14 @@ final class ExchangeClientTest {
                 .join()) {
             assertThat(Thread.currentThread().isInterrupted()).isFalse();
         }
+    }
+
+    private boolean subscribeToAccount() {
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        return true;
+    }
+
+    private static OrderRequest createOrder() {
+        return new OrderRequest().setLimit(1, Side.BUY, 100, 1);
     }
 }

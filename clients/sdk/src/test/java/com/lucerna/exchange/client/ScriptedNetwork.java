@@ -2,6 +2,9 @@ package com.lucerna.exchange.client;
 
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.LogoutDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
@@ -28,6 +31,7 @@ final class ScriptedNetwork implements Network {
         private final List<DirectBuffer> unflushedFrames = new ArrayList<>();
         private final List<DirectBuffer> flushedFrames = new ArrayList<>();
         private boolean isOpen = true;
+        boolean isLogoutAnswered = true;
 
         ScriptedLink(InetSocketAddress address, LinkListener listener) {
             this.address = address;
@@ -62,6 +66,11 @@ final class ScriptedNetwork implements Network {
             byte[] bytes = new byte[length];
             buffer.getBytes(offset, bytes);
             unflushedFrames.add(new UnsafeBuffer(bytes));
+            if (isLogoutAnswered && Messages.getTemplateId(buffer, offset) == LogoutDecoder.TEMPLATE_ID) {
+                deliver(
+                        new ClosingEncoder(),
+                        closing -> closing.reason(CloseReason.LOGGED_OUT).message(""));
+            }
         }
 
         @Override

@@ -7,6 +7,7 @@ import org.agrona.concurrent.EpochClock;
 /** What the connections of one thread share. */
 public final class ConnectionContext {
     public final FrameCodecs codecs = new FrameCodecs();
+    public final PendingLogouts logouts = new PendingLogouts(this);
     final UnavailableGateways unavailableGateways = new UnavailableGateways();
     final Network network;
     final EpochClock epochClock;

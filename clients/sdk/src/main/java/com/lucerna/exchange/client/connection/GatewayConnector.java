@@ -198,6 +198,24 @@ public final class GatewayConnector implements LinkListener {
         }
     }
 
+    /** Ends the established link with a {@code Logout}, and also the link of a login in flight, which may take the session. */
+    public void logOut() {
+        if (options.cancelOnDisconnect() && candidate != null && isLoginSent) {
+            context.logouts.addLink(candidate, options.responseTimeoutMs());
+            candidate = null;
+        }
+        Link link = detachLink();
+        if (link == null) {
+            return;
+        }
+        context.logouts.sendLogout(link);
+        if (options.cancelOnDisconnect()) {
+            context.logouts.addLink(link, options.responseTimeoutMs());
+        } else {
+            link.close();
+        }
+    }
+
     /** Stops connecting, and returns the established link, whose events are ignored from now on. */
     @Nullable
     public Link detachLink() {
@@ -242,12 +260,21 @@ public final class GatewayConnector implements LinkListener {
     /** Handles a {@code Closing} frame. The session's own login at the next gateway is not reported as a disconnect. */
     public void handleClosing(DirectBuffer buffer, int offset) {
         Link link = established;
-        if (link != null
-                && isLoginSent
-                && Messages.wrapDecoder(new ClosingDecoder(), buffer, offset).reason() == CloseReason.SUPERSEDED) {
+        boolean isSuperseded =
+                Messages.wrapDecoder(new ClosingDecoder(), buffer, offset).reason() == CloseReason.SUPERSEDED;
+        if (link != null && isLoginSent && isSuperseded) {
             established = null;
             link.close();
         } else {
+            if (link != null && isSuperseded) {
+                // An abandoned login of this session may have executed. This gateway is known to reach the leader, and
+                // the
+                // next one may not answer within the grace period of cancel-on-disconnect.
+                closeCandidate();
+                isConnecting = false;
+                isSearching = false;
+                orderIndex = establishedIndex - 1;
+            }
             replaceLink(describeClosing(buffer, offset));
         }
     }
@@ -331,6 +358,8 @@ public final class GatewayConnector implements LinkListener {
                 case DrainingDecoder.TEMPLATE_ID -> failAttempt("it is draining");
                 default -> {}
             }
+        } else {
+            context.logouts.handleFrame(link, buffer, offset);
         }
     }
 
@@ -341,6 +370,8 @@ public final class GatewayConnector implements LinkListener {
             replaceLink(reason);
         } else if (link == candidate) {
             failAttempt(reason);
+        } else {
+            context.logouts.closeLink(link);
         }
     }
 

@@ -51,14 +51,16 @@ public final class AccountStream implements SessionListener {
     /** Starts the session's only stream at {@code fromSequence}, or at the next event if that is 0. */
     public static CompletableFuture<AccountStream> startStream(
             AsyncSession session, long fromSequence, Listener listener) {
-        return session.readAccount().thenApply(account -> {
-            ConfigChecks.checkRange("fromSequence", fromSequence, 0, account.sequence() + 1);
-            var stream =
-                    new AccountStream(session, fromSequence == 0 ? account.sequence() + 1 : fromSequence, listener);
-            session.setAccountListener(stream);
-            session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
-            return stream;
-        });
+        return session.readAccount()
+                .thenApply(account -> startStream(session, account.sequence(), fromSequence, listener));
+    }
+
+    static AccountStream startStream(AsyncSession session, long lastSequence, long fromSequence, Listener listener) {
+        ConfigChecks.checkRange("fromSequence", fromSequence, 0, lastSequence + 1);
+        var stream = new AccountStream(session, fromSequence == 0 ? lastSequence + 1 : fromSequence, listener);
+        session.setAccountListener(stream);
+        session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
+        return stream;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.config.ConfigChecks;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Blocking history reads on an {@link ExchangeClient}. A refused page is repeated until that client's timeout. */
@@ -50,7 +51,9 @@ public final class HistoryClient {
 
     /** Starts an {@link AccountStream}. The listener runs on the client's thread, and must not call blocking methods. */
     public void watchAccount(long fromSequence, AccountStream.Listener listener) {
-        client.read(session -> AccountStream.startStream(session, fromSequence, listener));
+        long lastSequence = client.getAccount().sequence();
+        client.call(session -> CompletableFuture.completedFuture(
+                AccountStream.startStream(session, lastSequence, fromSequence, listener)));
     }
 
     private static <T> HistoryPage<T> checkComplete(HistoryPage<T> page) {

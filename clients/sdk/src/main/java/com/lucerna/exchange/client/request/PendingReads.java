@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The unanswered reads of a session, kept for resending. */
 public final class PendingReads {
+    /** The ids of other reads start at 1. */
+    public static final long PROBE_READ_ID = 0;
+
     private record PendingRead(DirectBuffer query, long submitTimeMs) {}
 
     private final Map<Long, PendingRead> reads = new LinkedHashMap<>();
@@ -32,6 +35,11 @@ public final class PendingReads {
         reads.forEach((readId, read) -> sendRead(link, readId, read.query()));
     }
 
+    /** Sends a read with an empty query, which the gateway answers by itself and at once. */
+    public void sendProbe(Link link) {
+        sendRead(link, PROBE_READ_ID, new UnsafeBuffer(new byte[0]));
+    }
+
     private void sendRead(Link link, long readId, DirectBuffer query) {
         codecs.sendMessage(link, codecs.writer.begin(codecs.read).readId(readId).putQuery(query, 0, query.capacity()));
     }
@@ -44,7 +52,7 @@ public final class PendingReads {
     /** Returns the ids of the reads submitted up to {@code submitTimeMs}. */
     public List<Long> listReadIds(long submitTimeMs) {
         return reads.entrySet().stream()
-                .filter(entry -> entry.getValue().submitTimeMs() <= submitTimeMs)
+                .takeWhile(entry -> entry.getValue().submitTimeMs() <= submitTimeMs)
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +23,23 @@ public final class Subscriptions {
         final int marketId;
         final int levelCount;
         final int intervalMs;
+        final CompletableFuture<Boolean> start;
         /** 0 until an event or the gateway names it. */
         long nextSequence;
 
-        long lastSequence;
+        long lastSequence = -1;
         boolean hasStarted;
         /** Events before the reply belong to a subscription that this one replaced. */
         boolean isAwaitingReply = true;
 
-        Subscription(FeedKind feed, int marketId, long nextSequence, int levelCount, int intervalMs) {
+        Subscription(
+                FeedKind feed,
+                int marketId,
+                long nextSequence,
+                int levelCount,
+                int intervalMs,
+                CompletableFuture<Boolean> start) {
+            this.start = start;
             this.feed = feed;
             this.marketId = marketId;
             this.nextSequence = nextSequence;
@@ -54,7 +63,17 @@ public final class Subscriptions {
 
     public void addSubscription(
             FeedKind feed, int marketId, long fromSequence, int levelCount, int intervalMs, @Nullable Link link) {
-        var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs);
+        Subscription previous = subscriptions.get(computeKey(feed, marketId));
+        if (previous != null && fromSequence == 0 && feed != FeedKind.DEPTH) {
+            // A replacement would lose the events between the end of the previous stream and its own start.
+            if (!previous.isAwaitingReply) {
+                listener.onSubscription(feed, marketId, true);
+            }
+            return;
+        }
+        CompletableFuture<Boolean> start =
+                previous == null || previous.start.isDone() ? new CompletableFuture<>() : previous.start;
+        var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs, start);
         subscriptions.put(computeKey(feed, marketId), subscription);
         lastMarket = null;
         if (link != null) {
@@ -64,18 +83,43 @@ public final class Subscriptions {
 
     public void removeSubscription(FeedKind feed, int marketId, @Nullable Link link) {
         lastMarket = null;
-        if (subscriptions.remove(computeKey(feed, marketId)) != null && link != null) {
+        Subscription removed = subscriptions.remove(computeKey(feed, marketId));
+        if (removed == null) {
+            return;
+        }
+        if (link != null) {
             codecs.sendMessage(
                     link,
                     codecs.writer.begin(new UnsubscribeEncoder()).feed(feed).marketId(marketId));
         }
+        removed.start.complete(false);
+    }
+
+    public boolean hasSubscription(FeedKind feed, int marketId) {
+        return subscriptions.containsKey(computeKey(feed, marketId));
+    }
+
+    /** Returns a future of whether the gateway has started the subscription. */
+    public CompletableFuture<Boolean> getStart(FeedKind feed, int marketId) {
+        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        return subscription == null ? CompletableFuture.completedFuture(false) : subscription.start.copy();
+    }
+
+    /** Reports that the subscriptions that have not started never will. */
+    public void abortStarts() {
+        new ArrayList<>(subscriptions.values()).forEach(subscription -> subscription.start.complete(false));
+    }
+
+    private void reportRejection(Subscription subscription) {
+        subscription.start.complete(false);
+        listener.onSubscription(subscription.feed, subscription.marketId, false);
     }
 
     /** Ends every subscription, and reports it as rejected. */
     public void rejectAll() {
         List<Subscription> rejected = new ArrayList<>(subscriptions.values());
         subscriptions.clear();
-        rejected.forEach(subscription -> listener.onSubscription(subscription.feed, subscription.marketId, false));
+        rejected.forEach(this::reportRejection);
     }
 
     public void resendAll(Link link) {
@@ -108,7 +152,7 @@ public final class Subscriptions {
         }
         if (reply.status() == SubscriptionStatus.REJECTED) {
             subscriptions.remove(computeKey(feed, marketId));
-            listener.onSubscription(feed, marketId, false);
+            reportRejection(subscription);
             return;
         }
         // A stream that had no sequence number yet cannot be resumed, so events may have been missed.
@@ -123,6 +167,7 @@ public final class Subscriptions {
         subscription.hasStarted = true;
         if (subscription.isAwaitingReply) {
             subscription.isAwaitingReply = false;
+            subscription.start.complete(true);
             listener.onSubscription(feed, marketId, true);
         }
         if (hasGap) {
@@ -163,6 +208,13 @@ public final class Subscriptions {
             }
             subscription.lastSequence = sequence;
             lastMarket = subscription.feed == FeedKind.MARKET && sequence == expectedSequence ? subscription : null;
+        } else if (subscription.feed == FeedKind.DEPTH) {
+            long sequence = StreamEvents.getSequence(buffer, offset);
+            if (sequence <= subscription.lastSequence) {
+                // The snapshot of a new gateway may be older than the last one of the previous gateway.
+                return;
+            }
+            subscription.lastSequence = sequence;
         }
         listener.onEvent(subscription.feed, templateId, buffer, offset, length);
     }
