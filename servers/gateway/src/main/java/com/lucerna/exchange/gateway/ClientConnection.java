@@ -42,6 +42,11 @@ final class ClientConnection implements FeedSink {
 
     /** The number of leader changes when the cluster was last asked about this session. */
     int validatedLeaderChangeCount;
+    /** The number of leader changes when the cluster last accepted this session. */
+    int confirmedLeaderChangeCount;
+
+    @Nullable
+    PrivateFeedSink privateFeedSink;
 
     // ClientOutput
     long lastHeartbeatNs;
@@ -149,6 +154,6 @@ final class ClientConnection implements FeedSink {
 
     @Override
     public long getQueuedBytes() {
-        return link.getQueuedBytes();
+        return link.getQueuedBytes() + (privateFeedSink == null ? 0 : privateFeedSink.getHeldBytes());
     }
 }

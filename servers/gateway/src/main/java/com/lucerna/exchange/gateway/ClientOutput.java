@@ -69,8 +69,13 @@ final class ClientOutput {
 
     void sendEvents(ClientConnection client, EventBlock block, int firstIndex) {
         int offset = block.findFrameOffset(firstIndex);
-        metrics.events.add(block.getEventCount() - firstIndex);
-        client.link.sendFrames(block.getBuffer(), offset, block.getLength() - offset);
+        sendEventFrames(
+                client, block.getBuffer(), offset, block.getLength() - offset, block.getEventCount() - firstIndex);
+    }
+
+    void sendEventFrames(ClientConnection client, DirectBuffer frames, int offset, int length, int eventCount) {
+        metrics.events.add(eventCount);
+        client.link.sendFrames(frames, offset, length);
         scheduleEventFlush(client);
     }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.gateway.feed.FeedSink;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
@@ -103,6 +104,46 @@ final class ClientTable {
 
     void addSession(ClientConnection client) {
         clientsBySessionId.put(client.sessionId, client);
+        confirmSession(client);
+    }
+
+    /** Records that the present leader has accepted the session, and so will report its end. */
+    void confirmSession(ClientConnection client) {
+        client.validatedLeaderChangeCount = leaderChangeCount;
+        client.confirmedLeaderChangeCount = leaderChangeCount;
+        if (client.privateFeedSink != null) {
+            client.privateFeedSink.releaseOutput();
+        }
+    }
+
+    /**
+     * Returns whether the connection may get private data. Otherwise its key may have been revoked while the shard had no
+     * leader, and this starts its revalidation.
+     */
+    boolean checkSessionConfirmed(ClientConnection client) {
+        if (client.state == ClientConnection.State.OBSERVING
+                || client.confirmedLeaderChangeCount == leaderChangeCount) {
+            return true;
+        }
+        if (client.isLoggedIn()) {
+            startRevalidation(client);
+        }
+        return false;
+    }
+
+    private void startRevalidation(ClientConnection client) {
+        if (client.validatedLeaderChangeCount != leaderChangeCount) {
+            client.validatedLeaderChangeCount = leaderChangeCount;
+            revalidateSession.accept(client);
+        }
+    }
+
+    /** Returns the sink of the connection's {@code ACCOUNT} and {@code FILLS} feeds. */
+    FeedSink getPrivateFeedSink(ClientConnection client) {
+        if (client.privateFeedSink == null) {
+            client.privateFeedSink = new PrivateFeedSink(client, this, output);
+        }
+        return client.privateFeedSink;
     }
 
     @Nullable
@@ -214,8 +255,7 @@ final class ClientTable {
         boolean isLoginDue = nowNs - nextLoginNs >= 0 && client.isLoggedIn();
         if (isLoginDue && !isDraining && client.validatedLeaderChangeCount != leaderChangeCount) {
             nextLoginNs += LOGIN_SPACING_NS;
-            client.validatedLeaderChangeCount = leaderChangeCount;
-            revalidateSession.accept(client);
+            startRevalidation(client);
         }
         if (isLoginDue && isDraining && !client.isToldToMove) {
             nextLoginNs += LOGIN_SPACING_NS;

@@ -86,7 +86,7 @@ public final class GatewayShard implements Agent {
         var intake = new RequestIntake(parts, balancer);
         outcomes = new OutcomeTracker(parts, settings);
         reads = new ReadService(parts, feeds.getOperatorFeeds(), gateway.getArchives(), network);
-        var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clock);
+        var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clients, clock);
         ShardRoles roles = gateway.getRoles();
         var clientListener = new ClientListener(
                 shardIndex,
@@ -226,6 +226,8 @@ public final class GatewayShard implements Agent {
         if (client.isLoggedIn()) {
             outcomes.abandonRequests(client);
             sessions.logDisconnect(client, client.state == ClientConnection.State.LOGGING_OUT);
+        } else if (client.state == ClientConnection.State.LOGGING_IN) {
+            sessions.abandonLogin(client);
         }
         SubscriptionService.cancelAll(client);
         client.state = ClientConnection.State.CLOSED;

@@ -88,6 +88,12 @@ final class InputQueue {
         return MessageWriter.beginMessage(encoder, buffer, getMessageOffset(tailPosition));
     }
 
+    /** Returns {@code encoder} over the message at {@code position}, to overwrite its fixed fields. */
+    <T extends MessageEncoderFlyweight> T wrapEntry(T encoder, long position) {
+        encoder.wrap(buffer, getMessageOffset(position) + Messages.HEADER_BYTES);
+        return encoder;
+    }
+
     /** Appends the entry started by {@link #begin}, and returns its position. */
     long commit(MessageEncoderFlyweight encoder, short state, int commandCount, long nowNs) {
         long position = tailPosition;

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
 import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the input queue to the leader, and sends it again from its head whenever inputs may have been lost.
@@ -38,6 +39,7 @@ final class InputSender {
     private final InputsEncoder inputsEncoder = new InputsEncoder();
     private final int firstInputOffset;
 
+    private @Nullable OperatorLink lastLeader;
     private long sendPosition;
     private long neverSentPosition;
     private long lastResendNs;
@@ -91,6 +93,13 @@ final class InputSender {
         metrics.resends.increment();
     }
 
+    /** Discards the inputs that TCP would still deliver to a silent leader when a partition ends. */
+    void resetSilentLink(long nowNs) {
+        if (lastLeader != null && lastLeader.isOpen() && !lastLeader.isResponsive(nowNs)) {
+            lastLeader.disconnect("it is silent, and may still deliver an abandoned login");
+        }
+    }
+
     /** Sends all waiting entries with one flush, and returns the number of frames. */
     int poll(long nowNs) {
         queue.releaseDoneEntries();
@@ -98,6 +107,7 @@ final class InputSender {
         if (leader == null) {
             return 0;
         }
+        lastLeader = leader;
         sendPosition = Math.max(sendPosition, queue.getHeadPosition());
         long endPosition = isFenced() ? queue.getNextPosition(queue.getHeadPosition()) : queue.getTailPosition();
         int frameCount = 0;

@@ -60,6 +60,7 @@ final class ReadService {
         final long queryId;
         final byte[] query;
         final boolean isForFollower;
+        final boolean isPrivate;
         final @Nullable HistoryQueryDecoder historyQuery;
         final long receiveTimeNs;
         final long releasedPosition;
@@ -81,6 +82,7 @@ final class ReadService {
             this.receiveTimeNs = receiveTimeNs;
             this.releasedPosition = releasedPosition;
             historyQuery = HistoryQueries.decodeQuery(new UnsafeBuffer(query), 0, query.length);
+            isPrivate = historyQuery != null || isPrivate(Messages.getTemplateId(new UnsafeBuffer(query), 0));
             isForFollower = historyQuery != null || isLarge(new UnsafeBuffer(query));
         }
     }
@@ -185,7 +187,7 @@ final class ReadService {
             return;
         }
         OperatorLink leader = parts.cluster().findLeader();
-        if (leader == null) {
+        if (leader == null || (pending.isPrivate && !parts.clients().checkSessionConfirmed(pending.client))) {
             scheduleRetry(pending);
         } else {
             leader.sendQuery(

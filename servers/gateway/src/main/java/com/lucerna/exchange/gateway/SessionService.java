@@ -31,7 +31,21 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Authenticates connections, and logs the start and end of each. */
 final class SessionService {
     /** A login in the input queue. It outlives its connection, because its session must then be disconnected. */
-    private record PendingLogin(ClientConnection client, long entry, boolean isRevalidation) {}
+    private record PendingLogin(ClientConnection client, long entry, LoginKind kind) {}
+
+    private enum LoginKind {
+        /** The client awaits the reply. */
+        INITIAL,
+        /** A repeat for a connection that is logged in. */
+        REVALIDATION,
+        /**
+         * The client has left, and the login may have executed. Its entry now has the complement of its id and connection
+         * number 0, so the engine changes nothing and reports the session's connection number.
+         */
+        PROBE,
+        /** A repeat of a login that the probe showed to have executed, for the ids that its disconnect needs. */
+        RECOVERY
+    }
 
     private final Gateway gateway;
     private final ShardParts parts;
@@ -111,7 +125,7 @@ final class SessionService {
                 .cancelOnDisconnect(login.cancelOnDisconnect())
                 .connectionNumber(login.connectionNumber())
                 .loginId(loginId);
-        logLogin(client, /* isRevalidation= */ false);
+        logLogin(client, LoginKind.INITIAL);
         loginIdsByAge.add(loginId);
         client.state = ClientConnection.State.LOGGING_IN;
         client.challenge = null;
@@ -122,20 +136,28 @@ final class SessionService {
         if (parts.queue().isHalfFull()) {
             client.validatedLeaderChangeCount--;
         } else {
-            logLogin(client, /* isRevalidation= */ true);
+            logLogin(client, LoginKind.REVALIDATION);
         }
     }
 
-    private void logLogin(ClientConnection client, boolean isRevalidation) {
-        var input = new UnsafeBuffer(requireNonNull(client.loginInput));
-        long loginId = wrapDecoder(new LoginInputDecoder(), input, 0).loginId();
+    private static LoginInputDecoder decodeLoginInput(ClientConnection client) {
+        return wrapDecoder(new LoginInputDecoder(), new UnsafeBuffer(requireNonNull(client.loginInput)), 0);
+    }
+
+    private void logLogin(ClientConnection client, LoginKind kind) {
+        LoginInputDecoder login = decodeLoginInput(client);
+        long loginId = login.loginId();
         if (!loginsById.containsKey(loginId)) {
             InputQueue queue = parts.queue();
             queue.begin(loginEncoder)
                     .buffer()
-                    .putBytes(loginEncoder.offset(), input, Messages.HEADER_BYTES, LoginInputEncoder.BLOCK_LENGTH);
+                    .putBytes(
+                            loginEncoder.offset(),
+                            login.buffer(),
+                            Messages.HEADER_BYTES,
+                            LoginInputEncoder.BLOCK_LENGTH);
             long entry = queue.commit(loginEncoder, InputQueue.AWAITING_LOGIN, 0, parts.getTimeNs());
-            loginsById.put(loginId, new PendingLogin(client, entry, isRevalidation));
+            loginsById.put(loginId, new PendingLogin(client, entry, kind));
         }
     }
 
@@ -168,12 +190,15 @@ final class SessionService {
     void onLoginOutput(LoginOutputDecoder login) {
         PendingLogin pending = loginsById.remove(login.loginId());
         if (pending == null) {
+            onProbeOutput(login);
             return;
         }
         parts.queue().setState(pending.entry(), InputQueue.DONE);
         ClientConnection client = pending.client();
-        if (pending.isRevalidation()) {
-            if (login.status() != LoginStatus.ACCEPTED) {
+        if (pending.kind() == LoginKind.REVALIDATION) {
+            if (login.status() == LoginStatus.ACCEPTED) {
+                parts.clients().confirmSession(client);
+            } else {
                 endSession(client, getEndReason(client, login));
             }
             return;
@@ -195,13 +220,51 @@ final class SessionService {
         }
     }
 
+    /** Keeps the login of a closing connection from taking its session later, when the client may be connected elsewhere. */
+    void abandonLogin(ClientConnection client) {
+        long loginId = decodeLoginInput(client).loginId();
+        PendingLogin pending = loginsById.remove(loginId);
+        if (pending == null) {
+            return;
+        }
+        if (hasLeftShard(pending)) {
+            wrapEntry(pending).loginId(~loginId).connectionNumber(0);
+            loginsById.put(loginId, new PendingLogin(client, pending.entry(), LoginKind.PROBE));
+        } else {
+            parts.queue().setState(pending.entry(), InputQueue.DONE);
+        }
+    }
+
+    private void onProbeOutput(LoginOutputDecoder output) {
+        long loginId = ~output.loginId();
+        PendingLogin pending = loginsById.get(loginId);
+        if (pending == null || pending.kind() != LoginKind.PROBE) {
+            return;
+        }
+        long connectionNumber = decodeLoginInput(pending.client()).connectionNumber();
+        if (output.connectionNumber() == connectionNumber) {
+            // The next barrier finds the entry unanswered, and resends it.
+            wrapEntry(pending).loginId(loginId).connectionNumber(connectionNumber);
+            loginsById.put(loginId, new PendingLogin(pending.client(), pending.entry(), LoginKind.RECOVERY));
+        } else {
+            parts.queue().setState(pending.entry(), InputQueue.DONE);
+            loginsById.remove(loginId);
+        }
+    }
+
+    private LoginInputEncoder wrapEntry(PendingLogin pending) {
+        return parts.queue().wrapEntry(loginEncoder, pending.entry());
+    }
+
+    private boolean hasLeftShard(PendingLogin pending) {
+        return pending.entry() < parts.sender().getNeverSentPosition();
+    }
+
     private static SessionEndReason getEndReason(ClientConnection client, LoginOutputDecoder refusal) {
         if (refusal.status() == LoginStatus.UNKNOWN_KEY) {
             return SessionEndReason.KEY_REVOKED;
         }
-        var input = new UnsafeBuffer(requireNonNull(client.loginInput));
-        return refusal.connectionNumber()
-                        > wrapDecoder(new LoginInputDecoder(), input, 0).connectionNumber()
+        return refusal.connectionNumber() > decodeLoginInput(client).connectionNumber()
                 ? SessionEndReason.SUPERSEDED
                 : SessionEndReason.GATEWAY_LOST;
     }
@@ -259,20 +322,26 @@ final class SessionService {
         parts.queue().commit(disconnectEncoder, InputQueue.AWAITING_BARRIER, 0, parts.getTimeNs());
     }
 
-    /** Answers the logins that have waited too long, and withdraws those that never left this shard. */
+    /** Ends the logins that have waited too long. Only one that never left this shard can be refused. */
     void pollTimers(long nowNs) {
         long timeoutNs = MILLISECONDS.toNanos(gateway.getSettings().loginTimeoutMs());
         while (!loginIdsByAge.isEmpty()) {
             PendingLogin pending = loginsById.get(loginIdsByAge.getFirst());
-            if (pending != null && !pending.isRevalidation()) {
+            if (pending != null && pending.kind() == LoginKind.INITIAL) {
                 long receiveTimeNs = parts.queue().getReceiveTimeNs(pending.entry());
                 if (nowNs - receiveTimeNs < timeoutNs && !parts.admission().isHoldExpired(receiveTimeNs, nowNs)) {
                     return;
                 }
-                rejectLogin(pending.client(), LoginStatus.UNAVAILABLE, 0);
-                if (pending.entry() >= parts.sender().getNeverSentPosition()) {
-                    parts.queue().setState(pending.entry(), InputQueue.DONE);
-                    loginsById.remove(loginIdsByAge.getFirst());
+                if (hasLeftShard(pending)) {
+                    parts.metrics().failedLogins.increment();
+                    parts.sender().resetSilentLink(nowNs);
+                    parts.clients()
+                            .close(
+                                    pending.client(),
+                                    CloseReason.SESSION_LOST,
+                                    "the cluster has not answered the login, which may have taken effect");
+                } else {
+                    rejectLogin(pending.client(), LoginStatus.UNAVAILABLE, 0);
                 }
             }
             loginIdsByAge.removeFirst();

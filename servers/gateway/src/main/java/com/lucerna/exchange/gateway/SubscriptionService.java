@@ -21,12 +21,14 @@ final class SubscriptionService {
 
     private final Feeds feeds;
     private final Feeds publicFeeds;
+    private final ClientTable clients;
     private final NanoClock clock;
 
     /** A subscription, and what it holds of a budget of its account. */
     record Entry(Subscription subscription, SubscriptionBudget budget, int cost) {}
 
-    SubscriptionService(Feeds feeds, Feeds publicFeeds, NanoClock clock) {
+    SubscriptionService(Feeds feeds, Feeds publicFeeds, ClientTable clients, NanoClock clock) {
+        this.clients = clients;
         this.publicFeeds = publicFeeds;
         this.feeds = feeds;
         this.clock = clock;
@@ -53,8 +55,10 @@ final class SubscriptionService {
         long fromSequence = request.fromSequence();
         Subscription subscription = switch (feed) {
             case MARKET -> publicFeeds.subscribeToStream(client, StreamKind.MARKET, marketId, fromSequence);
-            case ACCOUNT -> feeds.subscribeToStream(client, StreamKind.ACCOUNT, client.accountId, fromSequence);
-            case FILLS -> publicFeeds.subscribeToFills(client, fromSequence);
+            case ACCOUNT ->
+                feeds.subscribeToStream(
+                        clients.getPrivateFeedSink(client), StreamKind.ACCOUNT, client.accountId, fromSequence);
+            case FILLS -> publicFeeds.subscribeToFills(clients.getPrivateFeedSink(client), fromSequence);
             default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
         client.subscriptions.put(getKey(feed, marketId), new Entry(subscription, budget, cost));

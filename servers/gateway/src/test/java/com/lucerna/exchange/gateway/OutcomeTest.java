@@ -147,7 +147,7 @@ class OutcomeTest {
         fixture.setRole(fixture.leader, OperatorRole.FOLLOWER);
         fixture.advance(500);
         assertThat(client.takeReceived()).containsExactly("unknown 11", "read refused NO_MAJORITY");
-        assertThat(newcomer.takeReceived()).containsExactly("login UNAVAILABLE");
+        assertThat(newcomer.takeReceived()).containsExactly("closing SESSION_LOST");
     }
 
     @Test

@@ -25,9 +25,12 @@ class ReadTest {
         TestOperator oldLeader = fixture.leader;
         fixture.electLeader(1);
         fixture.advance(2);
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+        fixture.acceptLogin(client, 1, 0);
+        fixture.advance(2);
         fixture.leader.answerQueries();
         oldLeader.answerQueries();
-        assertThat(client.takeReceived()).containsExactly("read at 11: error OK");
+        assertThat(client.takeReceived()).containsExactly("read at 12: error OK");
     }
 
     @Test

@@ -11,17 +11,20 @@ import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageVersions;
+import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.LogoutEncoder;
 import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadEncoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
+import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.SubscribeEncoder;
 import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
 import java.util.Arrays;
@@ -32,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SessionTest {
@@ -205,6 +209,82 @@ class SessionTest {
     }
 
     @Test
+    void neitherRefusesNorRepeatsALoginWhoseOutcomeIsUnknown() {
+        MemoryNetwork.MemoryLink silentLink = fixture.leader.orderLink;
+        TestClient client = sendLoginIntoPartition();
+        assertThat(client.takeReceived()).containsExactly("closing SESSION_LOST");
+        assertThat(silentLink.isOpen()).isFalse();
+
+        healPartition();
+        assertThat(fixture.leader.takeReceived()).containsExactly("login probe");
+        answerLogin(LoginStatus.STALE_CONNECTION, 0);
+        fixture.electLeader(2);
+        assertThat(fixture.leader.takeReceived()).isEmpty();
+    }
+
+    @Test
+    void disconnectsTheSessionOfAnAbandonedLoginThatHadExecuted() {
+        TestClient client = sendLoginIntoPartition();
+        healPartition();
+        assertThat(fixture.leader.takeReceived()).containsExactly("login probe");
+        answerLogin(LoginStatus.STALE_CONNECTION, 1);
+        answerLogin(LoginStatus.STALE_CONNECTION, 1);
+        fixture.leader.answerQueries();
+        fixture.runUntilIdle();
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+
+        fixture.acceptLogin(client, 1, 0);
+        assertThat(fixture.leader.takeReceived()).containsExactly("disconnect clean=NO");
+    }
+
+    @Test
+    void doesNotRepeatTheLoginOfAClientThatLeft() {
+        var client = new TestClient(fixture);
+        client.send(client.encodeLogin(ShardFixture.KEY));
+        client.link.close();
+        fixture.runUntilIdle();
+        fixture.electLeader(1);
+        assertThat(fixture.leader.takeReceived()).containsExactly("login probe");
+    }
+
+    @Test
+    void holdsPrivateReadsUntilTheNextLeaderHasCheckedTheKey() {
+        TestClient client = fixture.logIn(1, 0);
+
+        fixture.electLeader(1);
+        client.sendRead(encode(new AccountQueryEncoder(), _ -> {}));
+        fixture.leader.answerQueries();
+        assertThat(client.takeReceived()).isEmpty();
+        assertThat(fixture.leader.takeReceived()).containsOnly("login");
+
+        answerLogin(LoginStatus.UNKNOWN_KEY, 0);
+        assertThat(client.takeReceived()).containsExactly("closing KEY_REVOKED");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        ACCEPTED    | event 1
+        UNKNOWN_KEY | closing KEY_REVOKED
+        """)
+    void holdsAccountEventsUntilTheNextLeaderHasCheckedTheKey(LoginStatus status, String expectedFrame) {
+        fixture.accountId = TestFeedPort.MARKET_ID;
+        fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
+        TestClient client = fixture.logIn(1, 0);
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        fixture.advance(5);
+        assertThat(client.takeReceived()).containsExactly("ACCOUNT ACTIVE 1");
+        fixture.operators.forEach(operator -> operator.feedPort.term = 2);
+        fixture.electLeader(0);
+        fixture.publishThrough(1);
+        fixture.advance(5);
+        assertThat(client.takeReceived()).isEmpty();
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+
+        answerLogin(status, 1);
+        assertThat(client.takeReceived()).containsExactly(expectedFrame);
+    }
+
+    @Test
     void survivesMutatedFrames() {
         var random = new SplittableRandom(7);
         byte[] query = encode(new OrdersQueryEncoder(), orders -> orders.putCursor(new byte[3], 0, 3));
@@ -229,5 +309,28 @@ class SessionTest {
             fixture.leader.answerQueries();
         }
         assertThat(closedCount).isBetween(500, 1_900);
+    }
+
+    private TestClient sendLoginIntoPartition() {
+        fixture.operators.forEach(operator -> operator.isFrozen = true);
+        var client = new TestClient(fixture);
+        client.send(client.encodeLogin(ShardFixture.KEY));
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+        fixture.advance(1_000);
+        return client;
+    }
+
+    private void healPartition() {
+        fixture.leader.role = OperatorRole.FOLLOWER;
+        fixture.operators.forEach(operator -> operator.isFrozen = false);
+        fixture.electLeader(1);
+    }
+
+    private void answerLogin(LoginStatus status, long connectionNumber) {
+        fixture.leader.sendOutput(encode(
+                new LoginOutputEncoder(),
+                login ->
+                        login.loginId(fixture.leader.lastLoginId).status(status).connectionNumber(connectionNumber)));
+        fixture.runUntilIdle();
     }
 }

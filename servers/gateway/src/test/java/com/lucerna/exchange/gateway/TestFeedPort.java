@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.gateway.MemoryNetwork.MemoryLink;
 import com.lucerna.exchange.protocol.Messages;
-import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.BookEventEncoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
@@ -42,6 +41,8 @@ final class TestFeedPort {
     long term = 1;
     /** Whether the events are fills instead. */
     boolean isFills;
+
+    StreamKind streamKind = StreamKind.MARKET;
 
     int depthQueryCount;
     int queriedLevelCount;
@@ -106,7 +107,7 @@ final class TestFeedPort {
                 nextSequences.put(link, next);
                 link.deliver(encode(
                         new StreamStartEncoder(),
-                        start -> start.stream(isFills ? StreamKind.FILLS : StreamKind.MARKET)
+                        start -> start.stream(isFills ? StreamKind.FILLS : streamKind)
                                 .key(MARKET_ID)
                                 .nextSequence(isFills ? 0 : next)
                                 .hasGap(hasGap ? Flag.YES : Flag.NO)));
@@ -142,7 +143,7 @@ final class TestFeedPort {
         for (long next = nextSequences.get(link); next != 0 && next <= lastSequence; next++) {
             long sequence = next;
             byte[] record = encodeRecord(
-                    isFills ? StreamKind.FILLS.value() : OutputRecord.ROUTE_MARKET,
+                    isFills ? StreamKind.FILLS.value() : streamKind.value(),
                     MARKET_ID,
                     encode(new BookEventEncoder(), event -> event.sequence(sequence)));
             link.deliver(encode(

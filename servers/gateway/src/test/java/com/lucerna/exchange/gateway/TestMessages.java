@@ -83,7 +83,8 @@ final class TestMessages {
             case RebalanceDecoder.TEMPLATE_ID -> "rebalance";
             case DrainingDecoder.TEMPLATE_ID -> "draining";
             case ShardLostInputDecoder.TEMPLATE_ID -> "shard lost";
-            case LoginInputDecoder.TEMPLATE_ID -> "login";
+            case LoginInputDecoder.TEMPLATE_ID ->
+                wrapDecoder(new LoginInputDecoder(), buffer, offset).connectionNumber() == 0 ? "login probe" : "login";
             case FillEventDecoder.TEMPLATE_ID -> "fill";
             case LoginReplyDecoder.TEMPLATE_ID ->
                 "login " + wrapDecoder(new LoginReplyDecoder(), buffer, offset).status();
