@@ -64,9 +64,25 @@ final class BoundedWorkTest extends ScenarioSupport {
         assertThat(result.workCount()).isEqualTo(1);
         placeOrder(B, Side.SELL, 2, 100);
         placeOrder(C, Side.BUY, 7, 103, order -> order.timeInForce = TimeInForce.FOK);
-        assertThat(placeOrder(C, Side.BUY, 7, 103).status()).isEqualTo(OrderStatus.CANCELLED);
-        assertThat(takeTrades()).containsExactly("5@101", "2@100", "1@101", "4@103", "6@103");
         assertThat(driver.queryMarket(1).restingOrderCount()).isGreaterThan(2000);
+        assertThat(placeOrder(C, Side.BUY, 7, 103).status()).isEqualTo(OrderStatus.OPEN);
+        assertThat(takeTrades()).containsExactly("5@101", "2@100", "1@101", "4@103", "6@103");
+        assertThat(describeBook()).isEqualTo("1@103 |");
+    }
+
+    @Test
+    void postOnlyOrderIsRejectedOnlyAgainstOrdersThatCanTrade() {
+        createAmpleTraders(A, B, C);
+        sendCommands(A, 1000, _ -> createOrder(Side.SELL, 1, 100).encodeCommand());
+        placeOrder(B, Side.SELL, 1, 101);
+        driver.sendCommand(A, Commands.encodeMassCancel(0, SideFilter.BOTH));
+        assertThat(placeOrder(C, Side.BUY, 1, 101, order -> order.isPostOnly = true)
+                        .code())
+                .isEqualTo(ResultCode.POST_ONLY_WOULD_CROSS);
+        assertThat(placeOrder(C, Side.BUY, 1, 100, order -> order.isPostOnly = true)
+                        .status())
+                .isEqualTo(OrderStatus.OPEN);
+        assertThat(describeBook()).isEqualTo("1@100 | 1@101");
     }
 
     /** With an exhausted budget an order removes only 16 lapsed orders, so that small books exercise the skipping. */

@@ -74,7 +74,7 @@ final class LimitsTest extends ScenarioSupport {
         assertThat(placeOrder(B, Side.BUY, 1, 105).filledLots()).isZero();
         assertThat(placeOrder(A, Side.SELL, 7, 106).code()).isEqualTo(ResultCode.OK);
         driver.drainPendingWork();
-        assertThat(describeBook()).isEqualTo("| 7@106");
+        assertThat(describeBook()).isEqualTo("1@105 | 7@106");
     }
 
     @Test

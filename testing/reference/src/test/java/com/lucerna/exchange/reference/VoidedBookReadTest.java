@@ -2,7 +2,9 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.BookQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.reference.driver.Commands;
@@ -16,10 +18,11 @@ import com.lucerna.exchange.reference.driver.TestGenesis;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The engine tells the operator which reads must wait for a mass cancel. */
+/** Reads and orders behind a pending mass cancel, on the production engine. */
 final class VoidedBookReadTest {
     private final ProductionExecutor executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
 
@@ -49,6 +52,38 @@ final class VoidedBookReadTest {
             }
             assertThat(readsVoidedOrders(encodeBookQuery(2))).isFalse();
         }
+    }
+
+    @Test
+    void oneBatchRemovesABoundedNumberOfVoidedOrders() {
+        try (var driver = new ExchangeDriver(executor)) {
+            crossVoidedOrders(driver);
+            assertThat(driver.queryMarket(1).restingOrderCount()).isBetween(6_600L, 40_000L - 32_768 - 512);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb08", message = "status of the crossing order")
+    void orderRestsAcrossAnyNumberOfVoidedOrders() {
+        try (var driver = new ExchangeDriver(executor)) {
+            assertThat(crossVoidedOrders(driver))
+                    .as("status of the crossing order")
+                    .isEqualTo(OrderStatus.OPEN);
+        }
+    }
+
+    /** Voids 40,000 asks, and returns the status of a bid at their price. */
+    private static OrderStatus crossVoidedOrders(ExchangeDriver driver) {
+        driver.createTraders(List.of(2, 3), 1_000_000_000_000L);
+        driver.administerExchange(new MarketParameters(1).encodeCommand());
+        driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 100L)));
+        for (int count = 0; count < 200; count++) {
+            driver.executeInputs(driver.encodeNextRequests(
+                    2, Collections.nCopies(200, new OrderRequest(1, Side.SELL, 1, 100).encodeCommand())));
+        }
+        driver.sendCommand(2, Commands.encodeMassCancel(0, SideFilter.BOTH));
+        return driver.sendCommand(3, new OrderRequest(1, Side.BUY, 1, 100).encodeCommand())
+                .status();
     }
 
     private static EncodedMessage encodeBookQuery(int marketId) {

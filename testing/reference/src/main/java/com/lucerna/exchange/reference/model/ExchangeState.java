@@ -69,8 +69,16 @@ final class ExchangeState {
     /** The steps of the long orders of this batch, by account id. */
     final Map<Integer, Integer> chargedSteps = new TreeMap<>();
 
+    /** The lapsed orders that this batch's orders removed beyond their step limits. */
+    int extraRemovalCount;
+
     /** The steps of the present command. */
     int workCount;
+
+    void resetStepBudgets() {
+        chargedSteps.clear();
+        extraRemovalCount = 0;
+    }
 
     Account ensureAccount(int accountId) {
         return accounts.computeIfAbsent(accountId, Account::new);

@@ -64,7 +64,10 @@ final class Matching {
             long confirmedMs = Math.max(state.earliestMs, state.latestMs - state.unconfirmedStep.stepMs);
             boolean isRemovable =
                     reachedOrder.get().isVoided || reachedOrder.get().isExpired(confirmedMs);
-            if (!isStep(reachedOrder.get()) && isRemovable && lapsedCount < stepLimit) {
+            boolean hasExtraBudget =
+                    state.hasRules(RulesVersion.V4) && order.canRest() && state.extraRemovalCount < 32_768;
+            if (!isStep(reachedOrder.get()) && isRemovable && (lapsedCount < stepLimit || hasExtraBudget)) {
+                state.extraRemovalCount += lapsedCount < stepLimit ? 0 : 1;
                 lapsedCount++;
                 registry.removeOrder(
                         reachedOrder.get(),
@@ -115,7 +118,7 @@ final class Matching {
     }
 
     /** Returns whether meeting {@code maker} counts as a step. */
-    private boolean isStep(Order maker) {
+    boolean isStep(Order maker) {
         return !state.hasRules(RulesVersion.V3)
                 || registry.findLapseReason(maker).isEmpty();
     }

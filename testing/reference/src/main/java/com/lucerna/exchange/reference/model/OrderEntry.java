@@ -173,7 +173,8 @@ final class OrderEntry {
         require(!order.canRest() || hasRoomForLevel(order, priceTicks), ResultCode.LIMIT_EXCEEDED);
         if (order.isPostOnly || market.mode == MarketMode.POST_ONLY) {
             require(
-                    market.findReachedOrders(order.side, priceTicks).findAny().isEmpty(),
+                    market.findReachedOrders(order.side, priceTicks)
+                            .noneMatch(maker -> !state.hasRules(RulesVersion.V4) || matching.isStep(maker)),
                     ResultCode.POST_ONLY_WOULD_CROSS);
         }
         if (!order.isReduceOnly) {

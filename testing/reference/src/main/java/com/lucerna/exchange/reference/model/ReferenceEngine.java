@@ -72,9 +72,9 @@ public final class ReferenceEngine implements BatchExecutor {
         timers.fireTimers();
         executeInputs(messages);
         registry.removeLapsedOrders(inputs.length);
-        state.chargedSteps.clear();
+        state.resetStepBudgets();
         orderEntry.fireTriggers();
-        state.chargedSteps.clear();
+        state.resetStepBudgets();
         riskScan.runSlice();
         registry.forgetClosedOrders(inputs.length);
         ledger.checkInvariants();

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Accounts;
+import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
@@ -11,6 +12,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.Markets;
 import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.MarginCalculator;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -53,7 +55,7 @@ public final class EntryChecks {
             return ResultCode.LIMIT_EXCEEDED;
         }
         if (request.hasAttribute(OrderRecord.POST_ONLY)
-                && market.getBook(Sides.getOpposite(side)).isReachedBy(request.priceTicks)) {
+                && wouldCross(market.getBook(Sides.getOpposite(side)), request.priceTicks)) {
             return ResultCode.POST_ONLY_WOULD_CROSS;
         }
         long account = accounts.getAccount(request.accountId);
@@ -78,6 +80,20 @@ public final class EntryChecks {
         return margin.hasPositiveEquity(accounts.getAccount(accountId))
                 ? ResultCode.OK
                 : ResultCode.INSUFFICIENT_MARGIN;
+    }
+
+    /** From rules version 4 only an order that can trade counts. The matcher removes the others. */
+    private boolean wouldCross(BookSide oppositeBook, int priceTicks) {
+        if (!oppositeBook.isReachedBy(priceTicks)) {
+            return false;
+        }
+        long nowMs = RuleClocks.getLatestMs(state.global);
+        long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
+        if (!state.hasRules(RulesVersion.V4) || state.openOrders.canTrade(maker, nowMs)) {
+            return true;
+        }
+        maker = oppositeBook.getLiveOrders().findLiveOrderAfter(maker, state.openOrders, nowMs);
+        return maker != NO_RECORD && !oppositeBook.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), priceTicks);
     }
 
     private ResultCode checkReduceOnly(OrderRequest request, long position) {

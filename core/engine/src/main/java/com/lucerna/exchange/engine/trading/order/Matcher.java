@@ -155,7 +155,10 @@ public final class Matcher {
         do {
             long maker = oppositeBook.findFirstOrder(oppositeBook.getBestLevelId());
             if (!openOrders.canTrade(maker, nowMs) && state.hasRules(RulesVersion.V3)) {
-                if (lapsedCount < stepLimit && openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(global))) {
+                if (openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(global))
+                        && (lapsedCount < stepLimit
+                                || (OrderRecord.canRest(OrderRecord.ATTRIBUTES.get(order))
+                                        && budget.claimExtraRemoval()))) {
                     lapsedCount++;
                     remover.removeVoidedOrExpired(maker, market);
                     continue;

@@ -10,12 +10,16 @@ public final class StepBudget {
     private static final int ACCOUNT_STEPS = 2_048;
     private static final int BATCH_STEPS = 16_384;
 
+    /** A removal has two events, so these emit less than the batch's steps can. */
+    private static final int BATCH_EXTRA_REMOVALS = 32_768;
+
     private final ExchangeState state;
     // The charged orders of the batch.
     private final int[] accountIds = new int[BATCH_STEPS / FREE_ORDER_STEPS];
     private final int[] stepCounts = new int[accountIds.length];
     private int orderCount;
     private int totalStepCount;
+    private int extraRemovalCount;
 
     public StepBudget(ExchangeState state) {
         this.state = state;
@@ -24,6 +28,16 @@ public final class StepBudget {
     public void resetBudget() {
         orderCount = 0;
         totalStepCount = 0;
+        extraRemovalCount = 0;
+    }
+
+    /** Returns whether an order may remove one more lapsed order beyond its step limit, and counts that removal. */
+    boolean claimExtraRemoval() {
+        if (extraRemovalCount == BATCH_EXTRA_REMOVALS || !state.hasRules(RulesVersion.V4)) {
+            return false;
+        }
+        extraRemovalCount++;
+        return true;
     }
 
     /** Returns the most steps that the account's next order may take. */

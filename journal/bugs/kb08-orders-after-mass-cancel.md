@@ -1,0 +1,39 @@
+# kb08: Mass-cancelled orders are still read, and other orders are rejected against them
+
+State: open.
+
+Reads and post-only checks are fixed. What stays open is a limit order that crosses more than about 33,000 voided orders.
+
+The manual listed it as a limit, and independent model testers showed it on real processes, also as reports-07. After an acknowledged mass cancel,
+`DepthQuery` and `v1/depth` showed its orders, a post-only order was `POST_ONLY_WOULD_CROSS`, and a limit order was cancelled with `MATCH_LIMIT`.
+
+## Cause
+
+A mass cancel only voids its orders, and later batches remove them in slices. Until then they are in the book and in the feed.
+
+## Fix
+
+An operator answers a depth or book read with the empty reply while the market has voided orders, and the gateway asks again, as it does for a
+lagging follower. Filtering them from the reply was rejected: a reply is the book at its sequence number, and clients join it with the feed.
+The conflated depth may lag, so its queries carry the account id -1 and do not wait.
+
+Under rules version 4 a post-only order is rejected only against an order that can trade. An order that can rest removes the voided and expired
+orders in its way beyond its step limit, from a budget of 32,768 for the batch.
+
+## What is left
+
+An order cannot rest across orders that the feed still shows, so it must remove them all first. The budget keeps that below the output that a
+batch's match steps can already have. Without one, a million voided orders are about 100 MB on the heap and 300 ms in one batch
+([bounded work](../bounded-work.md), [trading rules](../trading-rules.md)), accounts together can void 2^28, and a batch that exhausts the heap
+stops every operator at every replay. So such an order is cancelled with `MATCH_LIMIT`. Each attempt removes another 33,000.
+
+## Cost
+
+A book read waits until the market's voided orders are removed, and is refused with `OVERLOADED` after 5 s. While over 1,000 accounts have voided
+orders, every market's reads wait. A batch can have 32,768 more removals. During an upgrade, an old gateway's conflated depth waits too.
+
+## Tests
+
+`BoundedWorkTest.postOnlyOrderIsRejectedOnlyAgainstOrdersThatCanTrade` and `ordersReachTheLiquidityBehindAPendingMassCancel` failed before the fix.
+`VoidedBookReadTest` and `FeedQueryTest` cover the reads. `VoidedBookReadTest.orderRestsAcrossAnyNumberOfVoidedOrders` shows the rest, as an
+expected failure.
