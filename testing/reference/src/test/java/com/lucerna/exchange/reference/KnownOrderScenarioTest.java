@@ -46,6 +46,55 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void everyAttemptOfARejectedWebOrderGetsItsRejectionForTenMinutes() {
+        rejectWebOrderAndOfferItsFill();
+
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT + 1, false);
+        IntStream.range(0, 599).forEach(_ -> driver.advanceTime(1_000));
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(queryOrders().count()).isZero();
+
+        driver.advanceTime(1_000);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void idOfARejectedWebOrderIsFreeForOtherTerms() {
+        rejectWebOrderAndOfferItsFill();
+
+        assertThat(placeFillOrKill(9)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeFillOrKill(2)).isEqualTo(ResultCode.OK);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+    }
+
+    @Test
+    void returnToRulesVersion3ForgetsRejectionsAndKeepsClosedOrders() {
+        rejectWebOrderAndOfferItsFill();
+        assertThat(placeOrder(A, Side.BUY, 1, 100, order -> order.clientOrderId = "filled")
+                        .code())
+                .isEqualTo(ResultCode.OK);
+        assertThat(placeFillOrKill(9)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+
+        executor.setRulesVersion(3);
+
+        assertThat(placeImmediateOrder(A, "filled")).isEqualTo(ResultCode.DUPLICATE_CLIENT_ORDER_ID);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    void rejectionsCountTowardsTheLimitOfClosedWebOrders() {
+        createAmpleTraders(A);
+        driver.administerExchange(Commands.encodeSetAccount(A, 1, 0));
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        IntStream.rangeClosed(1, 10)
+                .forEach(lots -> assertThat(placeFillOrKill(lots)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED));
+
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+    }
+
+    @Test
     void accountAtItsLimitOfClosedWebOrdersIsRefusedAndLosesNone() {
         createAmpleTraders(A, B);
         driver.administerExchange(Commands.encodeSetAccount(A, 1, 0));
@@ -123,6 +172,21 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
             driver.sendCommand(A, Commands.encodeAmend(0, CLIENT_ORDER_ID, --lots, 0));
             assertThat(queryOrders().next().updateTimeMs()).isEqualTo(createTimeMs + ageMs);
         }
+    }
+
+    private void rejectWebOrderAndOfferItsFill() {
+        createAmpleTraders(A, B);
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.SELL, 5, 100).code()).isEqualTo(ResultCode.OK);
+    }
+
+    private ResultCode placeFillOrKill(long lots) {
+        return placeOrder(A, Side.BUY, lots, 100, order -> {
+                    order.timeInForce = TimeInForce.FOK;
+                    order.clientOrderId = CLIENT_ORDER_ID;
+                })
+                .code();
     }
 
     private ResultCode placeImmediateOrder() {

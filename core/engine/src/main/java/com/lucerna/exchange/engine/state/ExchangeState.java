@@ -55,6 +55,9 @@ public final class ExchangeState {
     /** A return to an earlier version clears the fields that its snapshots omit, so that a restored state is equal. */
     public void setRulesVersion(int rulesVersion) {
         if (rulesVersion < this.rulesVersion) {
+            if (rulesVersion < RulesVersion.V4) {
+                knownOrders.forgetRejections();
+            }
             globalTable.prepareWrite(global);
             if (rulesVersion < RulesVersion.V4) {
                 unconfirmedStep.endStep(/* isUndone= */ false);

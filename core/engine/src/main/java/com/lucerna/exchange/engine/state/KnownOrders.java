@@ -9,6 +9,7 @@ import com.lucerna.exchange.engine.memory.Region;
 import com.lucerna.exchange.engine.memory.SequentialIdIndex;
 import com.lucerna.exchange.engine.memory.Store;
 import com.lucerna.exchange.engine.memory.Table;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.UnsafeApi;
@@ -66,12 +67,44 @@ public final class KnownOrders {
         long slot = orderByClientId.findFirstSlot(hash);
         for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
             long order = table.getRecord(HashIndex.getValue(slot));
-            if (OrderRecord.ACCOUNT_ID.get(order) == accountId
-                    && ClientOrderIds.areEqual(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order))) {
+            if (!OrderRecord.isRejection(order) && hasClientId(order, accountId, id)) {
                 return order;
             }
         }
         return NO_RECORD;
+    }
+
+    /** Returns the code with which a web order with this client order id and these terms was rejected, or {@code OK}. */
+    public ResultCode findRejection(int accountId, long id, long termsHash) {
+        int hash = ClientOrderIds.computeHash(HashIndex.mixKey(hashSeed, termsHash), accountId, id);
+        long slot = orderByClientId.findFirstSlot(hash);
+        for (; slot != HashIndex.NO_SLOT; slot = orderByClientId.findNextSlot(slot, hash)) {
+            long order = table.getRecord(HashIndex.getValue(slot));
+            if (OrderRecord.isRejection(order)
+                    && OrderRecord.TERMS_HASH.get(order) == termsHash
+                    && hasClientId(order, accountId, id)) {
+                return ResultCode.get((short) OrderRecord.CLOSE_CAUSE.get(order));
+            }
+        }
+        return ResultCode.OK;
+    }
+
+    /** Keeps the rejection of a web order for as long as a closed one. */
+    public void retainRejection(int accountId, int marketId, long id, long termsHash, ResultCode code) {
+        long order = table.allocateRecord();
+        OrderRecord.ATTRIBUTES.set(order, OrderRecord.HAS_CLIENT_ORDER_ID | OrderRecord.FROM_WEB_API);
+        OrderRecord.MARKET_ID.set(order, marketId);
+        OrderRecord.ACCOUNT_ID.set(order, accountId);
+        ClientOrderIds.copyId(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
+        OrderRecord.TERMS_HASH.set(order, termsHash);
+        OrderRecord.CLOSE_CAUSE.set(order, code.value());
+        indexOrder(order);
+        retainClosedOrder(order);
+    }
+
+    private static boolean hasClientId(long order, int accountId, long id) {
+        return OrderRecord.ACCOUNT_ID.get(order) == accountId
+                && ClientOrderIds.areEqual(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
     }
 
     /** Returns the address where the search for a client order id starts, for prefetching. */
@@ -95,7 +128,9 @@ public final class KnownOrders {
     }
 
     public void indexOrder(long order) {
-        orderById.addRecord(order);
+        if (!OrderRecord.isRejection(order)) {
+            orderById.addRecord(order);
+        }
         if (OrderRecord.hasAttribute(order, OrderRecord.HAS_CLIENT_ORDER_ID)) {
             orderByClientId.addEntry(computeClientIdHash(order), table.getIndex(order));
         }
@@ -156,6 +191,22 @@ public final class KnownOrders {
         }
     }
 
+    /** Prepares a return to rules version 3, which keeps no rejections. */
+    void forgetRejections() {
+        // A frozen state follows the links that this changes.
+        for (int distance = 0; distance < closedWebOrders.getOrderCount(); distance++) {
+            table.prepareWrite(closedWebOrders.getOrder(distance));
+        }
+        for (int count = closedWebOrders.getOrderCount(); count > 0; count--) {
+            long order = closedWebOrders.removeOldestOrder();
+            if (OrderRecord.isRejection(order)) {
+                forgetOrder(order);
+            } else {
+                closedWebOrders.appendOrder(order);
+            }
+        }
+    }
+
     /** Prepares a return to rules version 2: clears the later fields, and converts close times to log time. */
     void clearLaterFields() {
         for (int index = 1; index < table.getIndexLimit(); index++) {
@@ -207,11 +258,16 @@ public final class KnownOrders {
         if (queue.prefetchedCount == 0) {
             prefetchOldestOrders(queue);
         }
-        long order = queue.removeOldestOrder();
+        forgetOrder(queue.removeOldestOrder());
+    }
+
+    private void forgetOrder(long order) {
         if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
             addWebOrderCount(order, -1);
         }
-        orderById.removeRecord(order);
+        if (!OrderRecord.isRejection(order)) {
+            orderById.removeRecord(order);
+        }
         orderByClientId.removeEntry(computeClientIdHash(order), table.getIndex(order));
         freeOrder(order);
     }
@@ -234,8 +290,13 @@ public final class KnownOrders {
         UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);
     }
 
+    /** A rejection's hash covers its terms, so that many rejections of one id form no long probe sequence. */
     private int computeClientIdHash(long order) {
         return ClientOrderIds.computeHash(
-                hashSeed, OrderRecord.ACCOUNT_ID.get(order), OrderRecord.CLIENT_ORDER_ID.getAddress(order));
+                OrderRecord.isRejection(order)
+                        ? HashIndex.mixKey(hashSeed, OrderRecord.TERMS_HASH.get(order))
+                        : hashSeed,
+                OrderRecord.ACCOUNT_ID.get(order),
+                OrderRecord.CLIENT_ORDER_ID.getAddress(order));
     }
 }

@@ -50,6 +50,9 @@ public final class OrderRecord {
     static final Field.Uint16 UPDATE_AGE = LAYOUT.addUint16("updateAge");
 
     public static final Field.Int64 FILLED_NOTIONAL = LAYOUT.addInt64("filledNotional");
+    /** It replaces the notional in a {@link #isRejection rejection}, and is below 2^56 like that. */
+    static final Field.Int64 TERMS_HASH = new Field.Int64("termsHash", FILLED_NOTIONAL.offset());
+
     public static final Field.Bytes CLIENT_ORDER_ID =
             LAYOUT.addBytes("clientOrderId", Limits.MAX_CLIENT_ORDER_ID_LENGTH);
     /** The index of the {@link ConditionRecord}, if there is one. */
@@ -134,6 +137,14 @@ public final class OrderRecord {
     public static boolean isOpen(long order) {
         int status = getStatus(order);
         return status == STATUS_OPEN || status == STATUS_UNTRIGGERED;
+    }
+
+    /**
+     * Returns whether the record is that of a rejected web order, which exists from rules version 4. It is among the closed web
+     * orders, has no id, and has its result code as {@link #CLOSE_CAUSE}.
+     */
+    static boolean isRejection(long order) {
+        return ORDER_ID.get(order) == 0;
     }
 
     public static boolean isResting(long order) {

@@ -1,7 +1,9 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +19,9 @@ final class Account {
     final NavigableMap<Integer, Position> positions = new TreeMap<>();
     final NavigableMap<Long, Order> openOrders = new TreeMap<>();
     final Map<String, Order> ordersByClientId = new TreeMap<>();
+
+    /** The codes of the rejected web orders that are still kept, by {@link Order#listTerms()}. */
+    final Map<List<Object>, ResultCode> rejectionsByTerms = new HashMap<>();
 
     long cash;
     long depositedTotal;

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.SelfTradeMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import java.util.List;
 
 /** An order, from its validation until it is forgotten. */
 final class Order {
@@ -45,6 +46,24 @@ final class Order {
         this.account = account;
         this.market = market;
         this.side = side;
+    }
+
+    /** Returns the client order id and all that the order was requested with. */
+    List<Object> listTerms() {
+        return List.of(
+                clientOrderId,
+                market.id,
+                side,
+                timeInForce,
+                selfTrade,
+                triggerKind,
+                isPostOnly,
+                isReduceOnly,
+                isMarket,
+                priceTicks,
+                quantityLots,
+                triggerPriceTicks,
+                expireTimeMs);
     }
 
     long getRemainingLots() {

@@ -53,6 +53,20 @@ final class OrderEntry {
         order.isFromWebApi = Arithmetic.isInRange(slot, 256, 32_767)
                 && !order.clientOrderId.isEmpty()
                 && state.hasRules(RulesVersion.V3);
+        if (!order.isFromWebApi || !state.hasRules(RulesVersion.V4)) {
+            return enterOrder(order);
+        }
+        ResultCode earlierCode = account.rejectionsByTerms.getOrDefault(order.listTerms(), ResultCode.OK);
+        require(earlierCode == ResultCode.OK, earlierCode);
+        try {
+            return enterOrder(order);
+        } catch (Rejection rejection) {
+            registry.retainRejection(createOrder(account, order.market, request), rejection.getCode());
+            throw rejection;
+        }
+    }
+
+    private Outcome enterOrder(Order order) {
         validateOrder(order);
         if (order.isReduceOnly && !order.clientOrderId.isEmpty() && state.hasRules(RulesVersion.V3)) {
             order.requestedLots = order.quantityLots;

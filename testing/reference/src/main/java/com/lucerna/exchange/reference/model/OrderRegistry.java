@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.BookAction;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import java.util.Comparator;
@@ -147,10 +148,25 @@ final class OrderRegistry {
 
     boolean hasRoomForWebOrder(Account account) {
         long closedCount = account.ordersByClientId.values().stream()
-                .filter(order -> order.isFromWebApi && !order.isOpen())
-                .count();
+                        .filter(order -> order.isFromWebApi && !order.isOpen())
+                        .count()
+                + account.rejectionsByTerms.size();
         return closedCount < 10L * account.maxOpenOrders
                 && (closedCount < 256 || state.closedWebOrders.size() < 1 << 25);
+    }
+
+    /** Keeps a rejected web order, which has no id, among the closed ones if there is room. */
+    void retainRejection(Order order, ResultCode code) {
+        if (!isFull() && hasRoomForWebOrder(order.account)) {
+            order.closeTimeMs = state.nowMs - state.outageMs;
+            state.closedWebOrders.addLast(order);
+            order.account.rejectionsByTerms.put(order.listTerms(), code);
+        }
+    }
+
+    void forgetRejections() {
+        state.closedWebOrders.removeIf(order -> order.id == 0);
+        state.accounts.values().forEach(account -> account.rejectionsByTerms.clear());
     }
 
     /** Drops what rules version 2 does not keep. */
@@ -188,6 +204,10 @@ final class OrderRegistry {
 
     private static void forgetOldestOrder(Deque<Order> orders) {
         Order order = orders.removeFirst();
-        order.account.ordersByClientId.remove(order.clientOrderId);
+        if (order.id == 0) {
+            order.account.rejectionsByTerms.remove(order.listTerms());
+        } else {
+            order.account.ordersByClientId.remove(order.clientOrderId);
+        }
     }
 }

@@ -171,6 +171,7 @@ public final class ReferenceEngine implements BatchExecutor {
     public void setRulesVersion(int rulesVersion) {
         state.rulesVersion = rulesVersion;
         if (!state.hasRules(RulesVersion.V4)) {
+            registry.forgetRejections();
             state.markets.values().forEach(market -> market.previousMarginPpm = 0);
             clocks.returnToVersion3();
         }

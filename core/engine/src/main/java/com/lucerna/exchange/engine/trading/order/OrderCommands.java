@@ -117,6 +117,48 @@ public final class OrderCommands {
         if (market == null) {
             return ResultCode.UNKNOWN_MARKET;
         }
+        return (attributes & OrderRecord.FROM_WEB_API) != 0 && state.hasRules(RulesVersion.V4)
+                ? placeWebOrder(message, accountId, market, attributes, clientOrderId)
+                : checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
+    }
+
+    /** The attempts of one web order come from different sessions in any order, so all get the rejection of the first. */
+    private ResultCode placeWebOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
+        long termsHash = computeTermsHash(message, market, attributes);
+        ResultCode code = knownOrders.findRejection(accountId, clientOrderId, termsHash);
+        if (code != ResultCode.OK) {
+            return code;
+        }
+        code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
+        if (code != ResultCode.OK
+                && !knownOrders.isFull()
+                && !knownOrders.isFullOfWebOrders(accountId, getMaxOpenOrders(accounts.getAccount(accountId)))) {
+            knownOrders.retainRejection(accountId, market.id, clientOrderId, termsHash, code);
+        }
+        return code;
+    }
+
+    /** Snapshots hold the result, so this function is part of the rules. */
+    private long computeTermsHash(long message, Market market, int attributes) {
+        long hash = mixTerm(0, (long) market.id << Integer.SIZE | (long) triggerKind << Short.SIZE | attributes);
+        hash = mixTerm(hash, (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : WireFields.PRICE_TICKS.get(message));
+        hash = mixTerm(hash, WireFields.QUANTITY_LOTS.get(message));
+        // A prefetch clears the top byte of the field that stores it.
+        return mixTerm(mixTerm(hash, triggerPriceTicks), expireTimeMs) >>> Byte.SIZE;
+    }
+
+    private static long mixTerm(long hash, long term) {
+        long product = (hash ^ term) * 0x9E3779B97F4A7C15L;
+        return product ^ (product >>> Integer.SIZE);
+    }
+
+    private static int getMaxOpenOrders(long account) {
+        int storedLimit = AccountRecord.MAX_OPEN_ORDERS.get(account);
+        return storedLimit == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : storedLimit;
+    }
+
+    private ResultCode checkAndAdmitOrder(
+            long message, int accountId, Market market, int attributes, long clientOrderId) {
         ResultCode code = checkTerms(message, market, attributes);
         if (code == ResultCode.OK) {
             code = checkAccount(accountId, attributes);
@@ -237,8 +279,7 @@ public final class OrderCommands {
         if (AccountRecord.IS_LIQUIDATING.get(account) != 0) {
             return ResultCode.IN_LIQUIDATION;
         }
-        int storedLimit = AccountRecord.MAX_OPEN_ORDERS.get(account);
-        int maxOpenOrders = storedLimit == 0 ? EngineLimits.DEFAULT_MAX_OPEN_ORDERS : storedLimit;
+        int maxOpenOrders = getMaxOpenOrders(account);
         boolean isFull = AccountRecord.OPEN_ORDER_COUNT.get(account) >= maxOpenOrders
                 || openOrders.getOpenCount() >= EngineLimits.MAX_OPEN_ORDERS;
         boolean isOverLimit = (isFull && (OrderRecord.canRest(attributes) || triggerKind != 0))
