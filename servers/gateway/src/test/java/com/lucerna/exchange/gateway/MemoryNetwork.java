@@ -26,6 +26,7 @@ final class MemoryNetwork implements Network {
         PeerIdentity peer = PeerIdentity.ANONYMOUS;
         long unreadBytes;
         int flushCount;
+        boolean isReset;
         private final LinkListener listener;
         private final List<DirectBuffer> unflushedFrames = new ArrayList<>();
         private final ArrayDeque<byte[]> unreadFrames = new ArrayDeque<>();
@@ -102,6 +103,12 @@ final class MemoryNetwork implements Network {
         @Override
         public Object getAttachment() {
             return attachment;
+        }
+
+        @Override
+        public void resetConnection() {
+            isReset = true;
+            close();
         }
 
         @Override

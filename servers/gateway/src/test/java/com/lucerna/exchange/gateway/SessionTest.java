@@ -213,7 +213,7 @@ class SessionTest {
         MemoryNetwork.MemoryLink silentLink = fixture.leader.orderLink;
         TestClient client = sendLoginIntoPartition();
         assertThat(client.takeReceived()).containsExactly("closing SESSION_LOST");
-        assertThat(silentLink.isOpen()).isFalse();
+        assertThat(silentLink.isReset).isTrue();
 
         healPartition();
         assertThat(fixture.leader.takeReceived()).containsExactly("login probe");

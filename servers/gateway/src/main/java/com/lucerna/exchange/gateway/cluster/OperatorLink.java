@@ -147,7 +147,12 @@ public final class OperatorLink {
         if (link == null) {
             return;
         }
-        link.close();
+        if (isOpen && !isResponsive(context.clock().nanoTime())) {
+            // After a plain close, the kernel would retransmit the unacknowledged inputs for minutes.
+            link.resetConnection();
+        } else {
+            link.close();
+        }
         link = null;
         role = OperatorRole.RECOVERING;
         isElected = false;
