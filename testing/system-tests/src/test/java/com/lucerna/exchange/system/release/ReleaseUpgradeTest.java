@@ -65,9 +65,9 @@ final class ReleaseUpgradeTest {
         try {
             runReleasedCommands(
                     "cluster up",
-                    "admin set-market BTCUSDT index_timeout_ms=0 funding_interval_ms=0 max_basis_ppm=0",
-                    "admin set-market OLDSDK index_timeout_ms=0",
-                    "admin set-market NEWSDK index_timeout_ms=0",
+                    "admin set-market BTCUSDT --tick 0.01 --lot 0.001 index_timeout_ms=0 funding_interval_ms=0 max_basis_ppm=0",
+                    "admin set-market OLDSDK --tick 0.01 --lot 0.001 index_timeout_ms=0",
+                    "admin set-market NEWSDK --tick 0.01 --lot 0.001 index_timeout_ms=0",
                     "admin create-account --scopes oracle",
                     "price BTCUSDT 100 --key 2",
                     "price OLDSDK 100 --key 2",
