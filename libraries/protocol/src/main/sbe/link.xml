@@ -245,5 +245,7 @@
   <!-- From an archive to each operator, periodically: it holds the log durably through archivedPosition. -->
   <sbe:message name="ArchiveReport" id="219" sinceVersion="2">
     <field name="archivedPosition" id="1" type="int64"/>
+    <field name="firstPosition" id="2" type="OptionalInt64" sinceVersion="3" description="Its first one; 1 if only expired entries precede it"/>
+    <field name="continuousPosition" id="3" type="OptionalInt64" sinceVersion="3" description="The first one after its last hole, likewise"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -43,6 +43,7 @@ final class LogPruner {
         }
         if (index > parts.log.getBaseIndex()) {
             parts.log.prunePrefix(index);
+            parts.candidates.getArchivePin().recordForcedPruning(status.certifiedEpoch());
         }
     }
 }

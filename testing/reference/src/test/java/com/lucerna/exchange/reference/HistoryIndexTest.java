@@ -74,6 +74,21 @@ final class HistoryIndexTest {
     }
 
     @Test
+    void dropsTheRowsOfAbandonedEntriesThatAHoleFollows() throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(0, 250);
+            history.writer.truncateLog(151);
+            history.archiveEntries(300, history.getEntryCount());
+
+            HistoryPage<PublicTrade> page = history.readPage(0, HistoryQuery.TRADES);
+            assertThat(page.gaps()).singleElement().satisfies(gap -> {
+                assertThat(gap.fromTimeMs()).isLessThanOrEqualTo(history.getTimeMs(150));
+                assertThat(gap.toTimeMs()).isEqualTo(history.getTimeMs(300));
+            });
+        }
+    }
+
+    @Test
     void reportsALateStartAndAHoleAndReopensEachLedger() throws IOException {
         try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
             history.archiveEntries(100, 200);

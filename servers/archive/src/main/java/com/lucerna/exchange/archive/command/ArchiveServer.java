@@ -88,7 +88,14 @@ final class ArchiveServer {
         archiveClock = new ArchiveClock(log::getLastTimeMs, System::currentTimeMillis, clock, settings.retentionDays());
         LongSupplier expiryTimeSupplier = archiveClock::getExpiryTimeMs;
         logCopier = new LogCopier(
-                log, writer, clusters, logLoop.createNetwork(credentials), clock, settings, indexLoop::wake);
+                log,
+                writer,
+                clusters,
+                logLoop.createNetwork(credentials),
+                clock,
+                settings,
+                expiryTimeSupplier,
+                indexLoop::wake);
         snapshotCopier = new SnapshotCopier(
                 catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings, expiryTimeSupplier);
         var store = new IndexStore(
@@ -124,6 +131,7 @@ final class ArchiveServer {
         var saver = new IndexSaver(store, this::listSnapshotPoints, expiryTimeSupplier);
         tasks = List.of(
                 new PeriodicTask("A gateway's fills cannot be imported: ", fillImport::importFiles),
+                new PeriodicTask("A snapshot cannot be read: ", catalog::addUnreadFiles),
                 new PeriodicTask("The index cannot be saved: ", saver::saveIfDue));
     }
 

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -163,6 +164,15 @@ public final class HistoryIndexer implements Agent {
     }
 
     private void startRun() {
+        OptionalLong truncatedPosition = log.findTruncatedPosition();
+        if (truncatedPosition.isPresent()) {
+            // A hole can follow the truncation, and a replay would then never reach the rows of the removed entries.
+            if (readProgress().position() >= truncatedPosition.getAsLong()) {
+                LOGGER.warn("the index holds entries that the log has replaced; rebuilding it");
+                store.resetRows();
+            }
+            log.clearTruncatedPosition(truncationCount);
+        }
         IndexProgress progress = readProgress();
         loadStartState(progress.position()).ifPresent(start -> run = new Run(new ArchiveReplay(log, start), progress));
     }
@@ -200,6 +210,8 @@ public final class HistoryIndexer implements Agent {
             LogEntry entry = current.replay.executeNextEntry(batch.outputs);
             if (entry == null) {
                 submitBatch(current);
+                // A failure of these writes must not become part of the gap.
+                write.join();
                 minStartPosition = state.getPosition() + 1;
                 endRun();
                 return 1;

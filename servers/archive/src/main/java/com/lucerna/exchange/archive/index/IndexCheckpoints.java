@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /**
- * Copies of the index, each from the start of one rules version. They hold the history under the earlier rules, which
- * the next release cannot execute. Their files are hard links until the index replaces its own.
+ * Copies of the index, each from the start of one rules version. They save a later release the replay of the history
+ * under the earlier rules. Their files are hard links until the index replaces its own.
  *
  * @param rulesVersion the newest rules version of this release
  */

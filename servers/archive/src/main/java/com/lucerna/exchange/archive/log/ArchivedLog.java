@@ -1,6 +1,7 @@
 package com.lucerna.exchange.archive.log;
 
 import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.operator.state.LogEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * write. Thread-safe; only the writer changes it.
  */
 public final class ArchivedLog {
+    private static final String TRUNCATION_FILE_NAME = "truncated-from";
+
     private final Path directory;
 
     /** By first position. */
@@ -38,7 +42,7 @@ public final class ArchivedLog {
             for (Path file : files.toList()) {
                 Segment.describeSealed(file).ifPresent(this::putSegment);
             }
-            Segment.scanValidPrefix(directory.resolve(Segment.OPEN_NAME)).ifPresent(this::putSegment);
+            Segment.scanValidRuns(directory.resolve(Segment.OPEN_NAME)).forEach(this::putSegment);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the archived log in directory=" + directory, e);
         }
@@ -101,7 +105,33 @@ public final class ArchivedLog {
         }
     }
 
-    Path getDirectory() {
+    /** Returns the first position that a truncation has removed since {@link #clearTruncatedPosition}, in any process. */
+    public synchronized OptionalLong findTruncatedPosition() {
+        Path file = directory.resolve(TRUNCATION_FILE_NAME);
+        return Files.exists(file) ? OptionalLong.of(Long.parseLong(TomlFiles.readText(file))) : OptionalLong.empty();
+    }
+
+    /** Does nothing if the log was truncated again after {@link #getTruncationCount} returned {@code handledCount}. */
+    public synchronized void clearTruncatedPosition(int handledCount) {
+        if (truncationCount == handledCount) {
+            DurableFiles.deleteFile(directory.resolve(TRUNCATION_FILE_NAME));
+        }
+    }
+
+    synchronized void saveTruncatedPosition(long position) {
+        DurableFiles.replaceFile(
+                directory.resolve(TRUNCATION_FILE_NAME),
+                Long.toString(Math.min(position, findTruncatedPosition().orElse(position))),
+                DurableFiles.Access.PUBLIC);
+    }
+
+    /** Returns the last position of the segments that start before {@code position}, or 0. */
+    synchronized long findLastPositionBefore(long position) {
+        Map.Entry<Long, Segment> lower = segments.lowerEntry(position);
+        return lower == null ? 0 : lower.getValue().range().lastPosition();
+    }
+
+    public Path getDirectory() {
         return directory;
     }
 
@@ -156,7 +186,7 @@ public final class ArchivedLog {
         truncationCount++;
     }
 
-    private void resetEnd() {
+    synchronized void resetEnd() {
         LogRange last = segments.isEmpty()
                 ? new LogRange(0, 0, 0, 0)
                 : segments.lastEntry().getValue().range();

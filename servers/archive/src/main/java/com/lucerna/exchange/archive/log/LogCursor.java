@@ -42,6 +42,15 @@ public final class LogCursor implements AutoCloseable {
         return entries.findEntry(position);
     }
 
+    /** Like {@link #readEntry}, but null for an entry in a damaged block too. */
+    public @Nullable LogEntry readIntactEntry(long position) {
+        try {
+            return readEntry(position);
+        } catch (DamagedArchiveException _) {
+            return null;
+        }
+    }
+
     /** Like {@link #readEntry}, but null unless the last read has loaded the entry too. */
     public @Nullable LogEntry peekEntry(long position) {
         return entries.findEntry(position);

@@ -13,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Appends to an {@link ArchivedLog}. One thread calls it. An I/O error is fatal, because a failed sync leaves the file's
@@ -23,7 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class LogWriter implements AutoCloseable {
     public static final long DEFAULT_SEGMENT_BYTES = 64 << 20;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
     private static final int MAX_BLOCK_BYTES = 1 << 20;
 
     /** Retention deletes whole segments, so a slow log starts a new one by time too. */
@@ -33,6 +30,7 @@ public final class LogWriter implements AutoCloseable {
     private final Path openPath;
     private final long maxSegmentBytes;
     private final Executor syncExecutor;
+    private final long damagedPosition;
     private final EntryRun blockEntries = new EntryRun();
     private @Nullable SegmentFile file;
     private @Nullable Segment openSegment;
@@ -46,19 +44,7 @@ public final class LogWriter implements AutoCloseable {
         this.maxSegmentBytes = maxSegmentBytes;
         this.syncExecutor = syncExecutor;
         openPath = log.getDirectory().resolve(Segment.OPEN_NAME);
-        openSegment = log.listSegments().stream()
-                .filter(segment -> segment.path().equals(openPath))
-                .findAny()
-                .orElse(null);
-        long validBytes = openSegment == null ? 0 : openSegment.sizeBytes();
-        if (Files.exists(openPath) && Files.size(openPath) > validBytes) {
-            LOGGER.warn(
-                    "file={} is invalid from fileOffset={}; its copy is file={}",
-                    openPath,
-                    validBytes,
-                    copyToAbandoned(openPath));
-        }
-        sealSegment();
+        damagedPosition = OpenSegmentRepair.sealOpenFile(log);
         durablePosition = log.getLastPosition();
     }
 
@@ -102,10 +88,16 @@ public final class LogWriter implements AutoCloseable {
         return durablePosition;
     }
 
+    /** Returns the first position of the first hole that this start made for damaged blocks, or 0. */
+    public long getDamagedPosition() {
+        return damagedPosition;
+    }
+
     /** Removes the entries from {@code position} on. Their segments stay in the subdirectory {@code abandoned}. */
     public void truncateLog(long position) throws IOException {
         // A reader that saw the removed entries before the new truncation count would take them for a hole.
         synchronized (log) {
+            log.saveTruncatedPosition(position);
             removeEntries(position);
         }
     }
@@ -115,8 +107,12 @@ public final class LogWriter implements AutoCloseable {
         var keptEntries = new EntryRun();
         for (Segment segment : log.listSegments().reversed()) {
             if (segment.range().lastPosition() >= position) {
-                copyToAbandoned(segment.path());
+                OpenSegmentRepair.copyToAbandoned(segment.path());
                 log.removeSegment(segment);
+                if (segment.range().firstPosition() >= position) {
+                    DurableFiles.deleteFile(segment.path());
+                    continue;
+                }
                 // Under this name a start accepts any prefix of the file.
                 Files.move(segment.path(), openPath, StandardCopyOption.ATOMIC_MOVE);
                 DurableFiles.syncDirectory(log.getDirectory());
@@ -127,8 +123,7 @@ public final class LogWriter implements AutoCloseable {
                 }
             }
         }
-        openSegment = Segment.scanValidPrefix(openPath).orElse(null);
-        sealSegment();
+        OpenSegmentRepair.sealOpenFile(log);
         log.markTruncated();
         for (int index = 0;
                 index < keptEntries.getCount() && keptEntries.getEntry(index).getPosition() < position;
@@ -172,14 +167,6 @@ public final class LogWriter implements AutoCloseable {
             openSegment = null;
         }
         durablePosition = log.getLastPosition();
-    }
-
-    private Path copyToAbandoned(Path source) throws IOException {
-        Path directory = Files.createDirectories(log.getDirectory().resolve("abandoned"));
-        return Files.copy(
-                source,
-                Files.createTempFile(directory, source.getFileName() + "-", ""),
-                StandardCopyOption.REPLACE_EXISTING);
     }
 
     /** Closes the file and writes nothing more, as a crash would. */

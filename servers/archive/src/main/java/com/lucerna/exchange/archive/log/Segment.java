@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -33,22 +35,24 @@ record Segment(Path path, LogRange range, long sizeBytes) {
         return Optional.of(new Segment(file, range, Files.size(file)));
     }
 
-    /** Returns the blocks before the first invalid one, or nothing if there is none. */
-    static Optional<Segment> scanValidPrefix(Path file) throws IOException {
-        Segment valid = null;
+    /** Returns each run of consecutive valid blocks. Its {@code sizeBytes} is the offset at which it ends. */
+    static List<Segment> scanValidRuns(Path file) throws IOException {
+        List<Segment> runs = new ArrayList<>();
         var entries = new EntryRun();
         try (var reader = new SegmentFile(file)) {
-            while (true) {
-                SegmentFile.Block block = reader.readBlock(valid == null ? 0 : valid.sizeBytes);
-                if (valid != null && block.range().firstPosition() != valid.range.lastPosition() + 1) {
-                    return Optional.of(valid);
+            SegmentFile.Block block = reader.findValidHeader(0);
+            for (; block != null; block = reader.findValidHeader(block.getEndOffset())) {
+                Segment previous = runs.isEmpty() ? null : runs.getLast();
+                long expectedPosition = previous == null ? 0 : previous.range.lastPosition() + 1;
+                if (block.range().firstPosition() >= expectedPosition && reader.tryReadEntries(block, entries)) {
+                    boolean isAdjacent = block.range().firstPosition() == expectedPosition;
+                    runs.add(extendSegment(file, isAdjacent ? runs.removeLast() : null, block));
                 }
-                reader.readEntries(block, entries);
-                valid = extendSegment(file, valid, block);
             }
-        } catch (DamagedArchiveException | NoSuchFileException _) {
-            return Optional.ofNullable(valid);
+        } catch (NoSuchFileException _) {
+            return List.of();
         }
+        return runs;
     }
 
     static Segment extendSegment(Path file, @Nullable Segment previous, SegmentFile.Block block) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open segment: a sequence of blocks. Not thread-safe. A block is, in little endian:
@@ -87,13 +88,54 @@ final class SegmentFile implements AutoCloseable {
         return new Block(fileOffset, range, header.getInt(), header.getInt(), header.getInt());
     }
 
-    /** Returns the first block from {@code fileOffset} on that reaches {@code position}. */
+    /** Returns the first block from {@code fileOffset} on that reaches {@code position}. It passes damaged earlier ones. */
     Block findBlock(long fileOffset, long position) throws IOException {
-        Block block = readBlock(fileOffset);
-        while (block.range().lastPosition() < position) {
-            block = readBlock(block.getEndOffset());
+        for (long offset = fileOffset; ; ) {
+            Block block = findValidHeader(offset);
+            if (block == null || (block.fileOffset() > offset && block.range().firstPosition() > position)) {
+                throw new DamagedArchiveException(path, "it has no valid block header at fileOffset=" + offset);
+            }
+            if (block.range().lastPosition() >= position) {
+                return block;
+            }
+            offset = block.getEndOffset();
         }
-        return block;
+    }
+
+    /** Returns the first block with a valid header from {@code fileOffset} on, or null. */
+    @Nullable
+    Block findValidHeader(long fileOffset) throws IOException {
+        try {
+            return readBlock(fileOffset);
+        } catch (DamagedArchiveException _) {
+            byte[] rest = readBytes(fileOffset, Math.toIntExact(Math.max(0, channel.size() - fileOffset)));
+            ByteBuffer buffer = ByteBuffer.wrap(rest).order(ByteOrder.LITTLE_ENDIAN);
+            for (int offset = 1; offset + HEADER_BYTES <= rest.length; offset++) {
+                if (buffer.getInt(offset + Integer.BYTES) == FORMAT_VERSION
+                        && buffer.getInt(offset)
+                                == computeChecksum(rest, offset + Integer.BYTES, offset + HEADER_BYTES)) {
+                    return readBlock(fileOffset + offset);
+                }
+            }
+            return null;
+        }
+    }
+
+    /** As {@link #readEntries}, but returns whether the block is intact. */
+    boolean tryReadEntries(Block block, EntryRun target) throws IOException {
+        try {
+            readEntries(block, target);
+            return true;
+        } catch (DamagedArchiveException _) {
+            return false;
+        }
+    }
+
+    void copyBytes(long startOffset, long endOffset, SegmentFile target) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(readBytes(startOffset, Math.toIntExact(endOffset - startOffset)));
+        while (bytes.hasRemaining()) {
+            target.channel.write(bytes);
+        }
     }
 
     /** Replaces the content of {@code target}, or throws {@link DamagedArchiveException}. */

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.archive.snapshot;
 
+import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.checkpoint.CanonicalReader;
@@ -14,9 +15,12 @@ import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -49,8 +53,10 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
             CanonicalReader header = readSection(input);
             header.readTag(TAG);
             return new ArchivedSnapshot(file, CheckpointCertificate.readFrom(header), header.readLong());
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (EOFException | ZstdIOException | NoSuchFileException | IllegalArgumentException e) {
             throw new DamagedArchiveException(file, e.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read file=" + file, e);
         }
     }
 
@@ -90,8 +96,10 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
                 decoder.addChunk(buffer, chunk.length());
             }
             return decoder.finishRestore(manifest.header().address());
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (EOFException | ZstdIOException | NoSuchFileException | IllegalArgumentException e) {
             throw new DamagedArchiveException(file, e.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read file=" + file, e);
         }
     }
 }

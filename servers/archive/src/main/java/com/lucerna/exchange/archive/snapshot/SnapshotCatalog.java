@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 public final class SnapshotCatalog {
     private final Path directory;
     private final NavigableMap<Long, ArchivedSnapshot> snapshots = new ConcurrentSkipListMap<>();
+    private final List<Path> unreadFiles = new CopyOnWriteArrayList<>();
     private final List<String> defects = new CopyOnWriteArrayList<>();
 
     /** Reads the headers. It changes no file. */
@@ -62,6 +63,19 @@ public final class SnapshotCatalog {
             snapshots.put(snapshot.getPosition(), snapshot);
         } catch (DamagedArchiveException e) {
             defects.add(String.valueOf(e.getMessage()));
+        } catch (UncheckedIOException _) {
+            unreadFiles.add(file);
+        }
+    }
+
+    /** Repeats the reads of headers that ended in an I/O error, and throws if one does so again. */
+    public void addUnreadFiles() throws IOException {
+        for (Path file : unreadFiles) {
+            unreadFiles.remove(file);
+            addFile(file);
+        }
+        if (!unreadFiles.isEmpty()) {
+            throw new IOException("reading files=" + unreadFiles + " fails");
         }
     }
 

@@ -3,6 +3,7 @@ package com.lucerna.exchange.archive.source;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
@@ -26,10 +27,12 @@ public final class ClusterFinder {
     private List<ClusterRecord> records = List.of();
     private volatile NavigableMap<Integer, ClusterDescription> clusters = new TreeMap<>();
     private volatile @Nullable CheckpointCertificate latestCertificate;
+    private volatile long historyId;
 
     public ClusterFinder(Deployment deployment, Registry registry) {
         this.deployment = deployment;
         this.registry = registry;
+        historyId = ExchangeHistory.loadHistory(deployment).historyId();
     }
 
     /** Blocks on the registry. A cluster file overrides the registered addresses. */
@@ -45,6 +48,7 @@ public final class ClusterFinder {
                 record.announcement().cluster().generation(),
                 record.announcement().cluster()));
         try {
+            historyId = ExchangeHistory.loadHistory(deployment).historyId();
             for (int generation : deployment.listGenerations()) {
                 found.put(generation, DeploymentIdentities.describeCluster(deployment.loadCluster(generation)));
             }
@@ -52,6 +56,14 @@ public final class ClusterFinder {
             LOGGER.warn("cannot read the cluster files: {}", e.getMessage());
         }
         clusters = found;
+    }
+
+    Registry getRegistry() {
+        return registry;
+    }
+
+    long getHistoryId() {
+        return historyId;
     }
 
     public Collection<ClusterDescription> listClustersFrom(int generation) {

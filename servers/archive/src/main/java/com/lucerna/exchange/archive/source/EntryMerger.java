@@ -5,6 +5,7 @@ import com.lucerna.exchange.archive.log.LogCursor;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.operator.state.LogEntry;
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -13,14 +14,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Joins exported entries to the archived ones. Each stream starts at an entry that the archive holds, because a restore
  * or a rolled-back disk can make the cluster replace entries. If that entry differs, later streams start earlier until
- * one finds the last common entry.
+ * one finds the last common entry. If the operators have pruned that far, only the entries that a registered checkpoint
+ * confirms are kept.
  */
 final class EntryMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryMerger.class);
 
     private final ArchivedLog log;
     private final LogWriter writer;
+    private final HistoryCheck history;
     private LogCursor cursor;
+
+    /** The start of a hole that damage made, or 0. It is filled if an operator still holds it. */
+    private long repairPosition;
+
+    /** Unless -1, no stream may start before the entries up to this position have been compared with the registry. */
+    private long unconfirmedPosition = -1;
 
     /** The lowest position that is known to differ, or 0. */
     private long conflictPosition;
@@ -35,7 +44,9 @@ final class EntryMerger {
 
     private boolean isPrefixCommon;
 
-    EntryMerger(ArchivedLog log, LogWriter writer) {
+    EntryMerger(ArchivedLog log, LogWriter writer, HistoryCheck history) {
+        this.history = history;
+        repairPosition = writer.getDamagedPosition();
         this.log = log;
         this.writer = writer;
         cursor = new LogCursor(log);
@@ -46,23 +57,60 @@ final class EntryMerger {
         if (conflictPosition != 0) {
             return Math.max(unavailablePosition + 1, conflictPosition - searchDistance);
         }
-        return resumePosition != 0 ? resumePosition : Math.max(1, Math.min(log.getLastPosition(), verifiedPosition));
+        if (resumePosition != 0 && !history.isReplaced()) {
+            return resumePosition;
+        }
+        long lastPosition = repairPosition != 0 ? repairPosition - 1 : log.getLastPosition();
+        return Math.max(1, Math.min(lastPosition, verifiedPosition));
     }
 
     void startStream() {
-        isPrefixCommon = conflictPosition != 0 && conflictPosition == unavailablePosition + 1;
+        isPrefixCommon = conflictPosition == 1;
+    }
+
+    /** Returns whether a stream may start. Before that, it removes the entries that may belong to a replaced history. */
+    boolean prepareStream() throws IOException {
+        if (unconfirmedPosition < 0) {
+            return true;
+        }
+        OptionalLong confirmedPosition = history.pollConfirmedPosition(unconfirmedPosition);
+        if (confirmedPosition.isEmpty()) {
+            return false;
+        }
+        resumePosition = confirmedPosition.getAsLong() + 1;
+        if (resumePosition <= log.getLastPosition()) {
+            abandonEntries(resumePosition);
+        }
+        unconfirmedPosition = -1;
+        conflictPosition = 0;
+        unavailablePosition = 0;
+        history.markFollowed();
+        return true;
+    }
+
+    private void abandonEntries(long position) throws IOException {
+        LOGGER.warn(
+                "the entries from position={} to position={} are replaced; they move to the directory abandoned",
+                position,
+                log.getLastPosition());
+        writer.truncateLog(position);
+        cursor.close();
+        cursor = new LogCursor(log);
+        repairPosition = 0;
     }
 
     /** Returns the position through which the operators need not keep their log. */
     long getArchivedPosition() {
-        return conflictPosition == 0 ? writer.getDurablePosition() : 0;
+        return conflictPosition == 0 && repairPosition == 0 && !history.isReplaced() ? writer.getDurablePosition() : 0;
     }
 
     /** Takes the stream's next entry, and returns false if a new stream must start. */
     boolean mergeEntry(LogEntry entry) throws IOException {
         long position = entry.getPosition();
-        if (position <= log.getLastPosition()) {
-            LogEntry archived = cursor.readEntry(position);
+        if (position == repairPosition) {
+            abandonEntries(position);
+        } else if (position <= log.getLastPosition()) {
+            LogEntry archived = cursor.readIntactEntry(position);
             if (archived == null || isSameEntry(archived, entry)) {
                 isPrefixCommon = true;
                 conflictPosition = position >= conflictPosition ? 0 : conflictPosition;
@@ -71,15 +119,13 @@ final class EntryMerger {
             if (!isPrefixCommon) {
                 searchDistance = conflictPosition == 0 ? 1 : 2 * searchDistance;
                 conflictPosition = position;
+                checkSearchEnd();
                 return false;
             }
-            LOGGER.warn(
-                    "the cluster has replaced the entries from position={} to position={}; the archived ones move to the directory abandoned",
-                    position,
-                    log.getLastPosition());
-            writer.truncateLog(position);
-            cursor.close();
-            cursor = new LogCursor(log);
+            abandonEntries(position);
+        }
+        if (history.isReplaced()) {
+            history.markFollowed();
         }
         writer.appendEntry(entry);
         cursor.close();
@@ -94,11 +140,22 @@ final class EntryMerger {
         if (position < conflictPosition) {
             unavailablePosition = position;
             searchDistance = 1;
+            checkSearchEnd();
+        } else if (conflictPosition != 0 || history.isReplaced()) {
+            unconfirmedPosition = conflictPosition != 0 ? conflictPosition - 1 : log.getLastPosition();
+        } else if (repairPosition != 0) {
+            repairPosition = 0;
         } else if (checkpointPosition >= position) {
-            conflictPosition = 0;
             resumePosition = checkpointPosition + 1;
             LOGGER.warn(
                     "no operator holds position={}; the archive continues at position={}", position, resumePosition);
+        }
+    }
+
+    /** If the first entry that the operators hold differs, the histories may part at any earlier one. */
+    private void checkSearchEnd() {
+        if (unavailablePosition > 0 && conflictPosition == unavailablePosition + 1) {
+            unconfirmedPosition = unavailablePosition;
         }
     }
 

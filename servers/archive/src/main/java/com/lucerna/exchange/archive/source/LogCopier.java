@@ -4,6 +4,7 @@ import com.lucerna.exchange.archive.ArchiveSettings;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.EntryRun;
 import com.lucerna.exchange.archive.log.LogCursor;
+import com.lucerna.exchange.archive.log.LogRange;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class LogCopier implements Agent {
     private final Network network;
     private final NanoClock clock;
     private final long holeTimeoutNs;
+    private final LongSupplier expiryTimeSupplier;
     private final Runnable wakeReader;
     private final EntryMerger merger;
     private final Map<SourceKey, LogSource> sources = new LinkedHashMap<>();
@@ -77,7 +80,9 @@ public final class LogCopier implements Agent {
             Network network,
             NanoClock clock,
             ArchiveSettings settings,
+            LongSupplier expiryTimeSupplier,
             Runnable wakeReader) {
+        this.expiryTimeSupplier = expiryTimeSupplier;
         this.log = log;
         this.writer = writer;
         this.clusters = clusters;
@@ -85,7 +90,8 @@ public final class LogCopier implements Agent {
         this.clock = clock;
         this.wakeReader = wakeReader;
         holeTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.holeTimeoutMs());
-        merger = new EntryMerger(log, writer);
+        merger = new EntryMerger(
+                log, writer, new CheckpointHistoryCheck(log, clusters.getRegistry(), clusters::getHistoryId));
         try (var cursor = new LogCursor(log)) {
             LogEntry last = cursor.readEntry(log.getLastPosition());
             lastGeneration = last == null ? 0 : last.getGeneration();
@@ -109,7 +115,7 @@ public final class LogCopier implements Agent {
             maintainSources(nowNs);
         }
         LogSource current = source;
-        if (current == null || !isUsable(current, nowNs)) {
+        if (current == null ? merger.prepareStream() : !isUsable(current, nowNs)) {
             switchSource(current, nowNs);
         }
         return workCount;
@@ -130,12 +136,23 @@ public final class LogCopier implements Agent {
             }
             return isObsolete;
         });
+        List<LogRange> ranges = log.listRanges();
+        long firstPosition = ranges.isEmpty() ? 0 : getOwedStart(ranges.getFirst());
+        long continuousPosition = ranges.isEmpty() ? 0 : getOwedStart(ranges.getLast());
         for (LogSource each : sources.values()) {
             each.maintainLink(network, nowNs);
             boolean hasOtherHistory =
                     each.verifiedTimeMs > log.getLastTimeMs() && each.verifiedPosition <= log.getLastPosition();
-            each.sendReport(each.verifiedPosition == 0 || hasOtherHistory ? 0 : merger.getArchivedPosition());
+            each.sendReport(
+                    each.verifiedPosition == 0 || hasOtherHistory ? 0 : merger.getArchivedPosition(),
+                    firstPosition,
+                    continuousPosition);
         }
+    }
+
+    /** A range that reaches back to the retention limit lacks nothing, like one that starts with the first entry. */
+    private long getOwedStart(LogRange range) {
+        return range.firstTimeMs() <= expiryTimeSupplier.getAsLong() ? 1 : range.firstPosition();
     }
 
     private boolean isUsable(LogSource current, long nowNs) {

@@ -78,8 +78,11 @@ final class LogSource implements OperatorLink.Handler {
                 .byteLimit(byteLimit));
     }
 
-    void sendReport(long archivedPosition) {
-        sendMessage(writer.begin(reportEncoder).archivedPosition(archivedPosition));
+    void sendReport(long archivedPosition, long firstPosition, long continuousPosition) {
+        sendMessage(writer.begin(reportEncoder)
+                .archivedPosition(archivedPosition)
+                .firstPosition(firstPosition)
+                .continuousPosition(continuousPosition));
     }
 
     private void sendMessage(MessageEncoderFlyweight encoder) {

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchivedLogTest {
     private static final long SEGMENT_BYTES = 600;
@@ -88,6 +90,34 @@ class ArchivedLogTest {
             Files.write(file, content);
             assertThatThrownBy(() -> readHistoryNumbers(log)).isInstanceOf(DamagedArchiveException.class);
             content[offset] ^= 1;
+        }
+    }
+
+    @ParameterizedTest(name = "isSealed={0}")
+    @ValueSource(booleans = {false, true})
+    void losesOnlyTheBlockWithAFlippedBitInItsLastFile(boolean isSealed) throws IOException {
+        try (var writer = new LogWriter(new ArchivedLog(directory), Long.MAX_VALUE, Runnable::run)) {
+            appendEntries(writer, 1, 21);
+        }
+        Segment segment = new ArchivedLog(directory).listSegments().getFirst();
+        byte[] content = Files.readAllBytes(segment.path());
+        for (int offset = isSealed ? content.length - 100 : 0; offset < content.length; offset += 11) {
+            Path damaged = Files.createDirectory(directory.resolve("damaged-" + offset));
+            content[offset] ^= 1;
+            Files.write(
+                    damaged.resolve(
+                            (isSealed ? segment.toSealed() : segment).path().getFileName()),
+                    content);
+            content[offset] ^= 1;
+            if (!isSealed) {
+                assertThat(readHistoryNumbers(new ArchivedLog(damaged)))
+                        .filteredOn(number -> number == 1)
+                        .hasSize(14);
+            }
+            new LogWriter(new ArchivedLog(damaged), Long.MAX_VALUE, Runnable::run).close();
+            assertThat(readHistoryNumbers(new ArchivedLog(damaged)))
+                    .filteredOn(number -> number == 1)
+                    .hasSize(14);
         }
     }
 

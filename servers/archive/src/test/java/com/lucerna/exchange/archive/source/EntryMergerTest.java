@@ -11,14 +11,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntryMergerTest {
     @TempDir
     Path directory;
+
+    private boolean isRestored;
+    private List<Long> checkpointPositions = List.of();
 
     /** The archive holds 100 entries. The cluster holds 120, which differ from {@code forkPosition} on. */
     @ParameterizedTest
@@ -38,13 +44,63 @@ class EntryMergerTest {
         assertThat(numbers.subList(110, 120)).containsOnly(2L);
     }
 
+    /** The last registered checkpoint that both histories share is at position 30. */
+    @ParameterizedTest(name = "prunedPosition={0}")
+    @ValueSource(longs = {50, 99, 100, 110})
+    void keepsOnlyConfirmedEntriesWhenTheClusterHasPrunedTheFork(long prunedPosition) throws IOException {
+        isRestored = true;
+        checkpointPositions = List.of(30L, prunedPosition);
+        List<Long> numbers = followCluster(40, prunedPosition);
+        assertThat(numbers.subList(0, 30)).containsOnly(1L);
+        assertThat(numbers.subList(30, (int) prunedPosition)).containsOnly(0L);
+        assertThat(numbers.subList((int) prunedPosition, 120)).containsOnly(2L);
+        assertThat(new ArchivedLog(directory).findTruncatedPosition()).hasValue(31);
+    }
+
+    @ParameterizedTest(name = "prunedPosition={0}")
+    @CsvSource({"0, 0", "60, 7"})
+    void copiesADamagedBlockAgainOrKeepsTheBlocksAfterIt(long prunedPosition, int missingCount) throws IOException {
+        try (var writer = new LogWriter(new ArchivedLog(directory), Long.MAX_VALUE, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, 98);
+        }
+        byte[] content = Files.readAllBytes(directory.resolve("open.log"));
+        content[content.length / 3] ^= 1;
+        Files.write(directory.resolve("open.log"), content);
+
+        List<Long> numbers = followCluster(121, prunedPosition);
+
+        assertThat(Collections.frequency(numbers, 1L)).isEqualTo(120 - missingCount);
+    }
+
+    private HistoryCheck createHistoryCheck(long forkPosition, long prunedPosition) {
+        return new HistoryCheck() {
+            @Override
+            public boolean isReplaced() {
+                return isRestored;
+            }
+
+            @Override
+            public void markFollowed() {
+                isRestored = false;
+            }
+
+            @Override
+            public OptionalLong pollConfirmedPosition(long maxPosition) {
+                return OptionalLong.of(Stream.concat(checkpointPositions.stream(), Stream.of(prunedPosition))
+                        .filter(position -> position <= maxPosition && position < forkPosition)
+                        .reduce(0L, Math::max));
+            }
+        };
+    }
+
     private List<Long> followCluster(long forkPosition, long prunedPosition) throws IOException {
         var log = new ArchivedLog(directory);
         try (var writer = new LogWriter(log, 600, Runnable::run)) {
-            TestEntries.appendEntries(writer, 1, 100);
-            var merger = new EntryMerger(log, writer);
+            TestEntries.appendEntries(writer, log.getLastPosition() + 1, 100);
+            var merger = new EntryMerger(log, writer, createHistoryCheck(forkPosition, prunedPosition));
             for (int streamCount = 0; log.getLastPosition() < 120; streamCount++) {
                 assertThat(streamCount).isLessThan(40);
+                assertThat(merger.prepareStream()).isTrue();
                 merger.startStream();
                 long position = merger.getStartPosition(120);
                 if (position <= prunedPosition) {

@@ -71,6 +71,7 @@ class LogCopierTest {
                     new MockNetwork(),
                     () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
                     ArchiveSettings.DEFAULTS,
+                    () -> 0,
                     () -> {});
             for (; nowMs < 60_000 && log.getLastPosition() < LAST_POSITION; nowMs += 10) {
                 copier.doWork();

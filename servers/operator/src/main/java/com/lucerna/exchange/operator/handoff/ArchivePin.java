@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The part of the log that no archive holds yet. Archives report input positions and the log is pruned by epoch, so
  * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
+ * Only an archive that has every entry which an archive had before releases the pin.
  */
 public final class ArchivePin {
     public static final String ALARM_PREFIX = "No archive has stored position=";
@@ -17,10 +18,22 @@ public final class ArchivePin {
 
     private record Sample(long epoch, long position, long timeNs) {}
 
+    /**
+     * What the archives that released the pin have had, in positions.
+     *
+     * @param firstPosition the lowest first position
+     * @param continuousPosition the highest position from which one of them had no hole
+     */
+    record Coverage(long firstPosition, long continuousPosition) {
+        static final Coverage NONE = new Coverage(Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
     /** The samples at or after the archived position, the oldest first. */
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
     private volatile boolean isEnabled;
+    private volatile Coverage coverage = Coverage.NONE;
+    private boolean hasIncompleteArchive;
     private long neededEpoch;
     private long archivedPosition;
 
@@ -58,6 +71,42 @@ public final class ArchivePin {
         }
     }
 
+    /** Any thread may call it. */
+    Coverage getCoverage() {
+        return coverage;
+    }
+
+    /** Call it before the agents start. */
+    void setCoverage(Coverage saved) {
+        coverage = saved;
+    }
+
+    /** Records that the log was pruned for space through {@code epoch}. If that made a hole, any archive is as good. */
+    public void recordForcedPruning(long epoch) {
+        if (isPinning(epoch)) {
+            coverage = Coverage.NONE;
+        }
+    }
+
+    /** An archive of an earlier release reports 0 for {@code firstPosition} and {@code continuousPosition}. */
+    void recordReport(long position, long firstPosition, long continuousPosition) {
+        Coverage known = coverage;
+        if (position > 0 && firstPosition > 0) {
+            if (firstPosition > known.firstPosition()
+                    || continuousPosition > Math.max(known.continuousPosition(), archivedPosition + 1)) {
+                hasIncompleteArchive = true;
+                return;
+            }
+            coverage = new Coverage(
+                    firstPosition,
+                    known.equals(Coverage.NONE)
+                            ? continuousPosition
+                            : Math.max(known.continuousPosition(), continuousPosition));
+            hasIncompleteArchive = false;
+        }
+        recordArchivedPosition(position);
+    }
+
     void recordArchivedPosition(long position) {
         isEnabled = true;
         archivedPosition = Math.max(archivedPosition, position);
@@ -74,7 +123,10 @@ public final class ArchivePin {
                         ? Optional.empty()
                         : Optional.of(ALARM_PREFIX + sample.position() + " after delayS="
                                 + TimeUnit.NANOSECONDS.toSeconds(delayNs)
-                                + "; the history gets a hole if the log must be pruned first.");
+                                + "; the history gets a hole if the log must be pruned first."
+                                + (hasIncompleteArchive
+                                        ? " The running archives lack entries that another one had, so they do not count."
+                                        : ""));
             }
         }
         return Optional.empty();

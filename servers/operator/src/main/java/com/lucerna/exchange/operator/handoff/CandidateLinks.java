@@ -193,9 +193,10 @@ public final class CandidateLinks extends FrameListener {
             throw frame.createUnexpectedError();
         }
         switch (frame.getTemplateId()) {
-            case ArchiveReportDecoder.TEMPLATE_ID ->
-                archivePin.recordArchivedPosition(
-                        frame.decode(archiveReportDecoder).archivedPosition());
+            case ArchiveReportDecoder.TEMPLATE_ID -> {
+                ArchiveReportDecoder report = frame.decode(archiveReportDecoder);
+                archivePin.recordReport(report.archivedPosition(), report.firstPosition(), report.continuousPosition());
+            }
             case CandidateReportDecoder.TEMPLATE_ID -> applyReport(candidate.progress, frame.decode(reportDecoder));
             case ExportRequestDecoder.TEMPLATE_ID -> updateExport(candidate, frame.decode(requestDecoder));
             default -> throw frame.createUnexpectedError();

@@ -19,8 +19,6 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import com.lucerna.exchange.volume.Volume;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,9 +88,7 @@ final class LogOrigin {
                 .flatMap(epoch -> snapshotFiles.readCertificate(epoch).stream())
                 .map(CheckpointCertificate::checkpoint)
                 .filter(this::isOwnCheckpoint)
-                .map(checkpoint -> ByteBuffer.wrap(checkpoint.outputHash().toBytes())
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .getLong())
+                .map(checkpoint -> LogEntry.getHashPrefix(checkpoint.outputHash()))
                 .collect(Collectors.toSet());
         Verdict verdict = Verdict.UNKNOWN;
         var entry = new LogEntry();

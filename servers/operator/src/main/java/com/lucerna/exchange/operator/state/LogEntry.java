@@ -2,6 +2,9 @@ package com.lucerna.exchange.operator.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.lucerna.exchange.checkpoint.Digest;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -84,6 +87,13 @@ public final class LogEntry {
 
     public long getTimeMs() {
         return buffer.getLong(offset + TIME_OFFSET, LITTLE_ENDIAN);
+    }
+
+    /** Returns what {@link #getExpectedHashPrefix} is for the entry that leads to {@code outputHash}. */
+    public static long getHashPrefix(Digest outputHash) {
+        return ByteBuffer.wrap(outputHash.toBytes())
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getLong();
     }
 
     public long getExpectedHashPrefix() {

@@ -3,9 +3,13 @@ package com.lucerna.exchange.operator.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchivePinTest {
     private static final long SECOND_NS = 1_000_000_000;
@@ -53,6 +57,31 @@ class ArchivePinTest {
                 .isTrue();
         pin.recordArchivedPosition(19_991);
         assertThat(pin.isPinning(1999)).isFalse();
+    }
+
+    @ParameterizedTest(name = "firstPosition={0} continuousPosition={1}")
+    @CsvSource({"80, 80", "15, 15", "1, 80"})
+    void archiveThatLacksArchivedEntriesReleasesNothing(
+            long firstPosition, long continuousPosition, @TempDir Path directory) {
+        var expectation = new ArchiveExpectation(pin, directory, () -> true);
+        expectation.updatePin();
+        pin.recordReport(20, 1, 1);
+        expectation.updatePin();
+        var restartedPin = new ArchivePin();
+        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
+
+        for (ArchivePin each : List.of(pin, restartedPin)) {
+            LongStream.rangeClosed(20, 100)
+                    .forEach(position -> each.sampleState(position / 10, position, position * SECOND_NS));
+            each.recordReport(100, firstPosition, continuousPosition);
+            assertThat(each.isPinning(2)).isTrue();
+            assertThat(each.findAlarm(100 * SECOND_NS).orElseThrow()).contains("do not count");
+        }
+        pin.recordReport(100, 1, 1);
+        assertThat(pin.isPinning(8)).isFalse();
+        restartedPin.recordForcedPruning(5);
+        restartedPin.recordReport(100, firstPosition, continuousPosition);
+        assertThat(restartedPin.isPinning(8)).isFalse();
     }
 
     @Test

@@ -221,6 +221,13 @@ public final class OperatorServer extends Server {
         return log != null && log.getDiskCondition() != DiskCondition.INTACT;
     }
 
+    /** Makes the running operator keep its log for an archive, which never reports. */
+    public void expectArchive() {
+        if (node != null) {
+            node.getArchivePin().enablePin();
+        }
+    }
+
     public void requestAbort(long announcementId) {
         if (node != null && isRunning()) {
             node.requestAbort(announcementId);

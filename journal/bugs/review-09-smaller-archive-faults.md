@@ -1,0 +1,14 @@
+# review-09: four smaller faults in the archive
+
+State: fixed, but without tests of its own. The four need a failing disk or a power loss, which the archive's tests cannot inject.
+
+A model review found them by reading.
+
+| Fault | Fix |
+| --- | --- |
+| After a failed sync, a restart validated blocks from the page cache and reported them as durable | A start writes the open file's blocks to a new file, and syncs that |
+| The copy in `abandoned/` was not synced before the original was cut | It is synced with both directories |
+| A failure of the last writes before a hole was discarded, and their entries became part of the gap | The indexer waits for those writes first, and repeats them after a failure |
+| Any I/O error removed a snapshot from the catalog as damaged | Only invalid content does. Other errors raise an alarm, and the read is repeated |
+
+The first fix costs a copy of up to 64 MiB at each start.
