@@ -11,6 +11,9 @@ blocks. The damaged block is a hole, which `restore` names. Reads of a sealed fi
 A power loss can also leave an invalid block before a valid one, and the operators still hold that one. So a start first asks
 them for the damaged block, and copies the log again from there if they have it.
 
+If no operator holds the block, its entries are lost. Rows that the index had not yet saved are then missing up to the next
+snapshot, as a marked gap; the tester's restart case still shows that gap.
+
 The cost: a start reads and rewrites the open file, of up to 64 MiB, and a repair rebuilds an index that had passed the block.
 
 `ArchivedLogTest.losesOnlyTheBlockWithAFlippedBitInItsLastFile` and

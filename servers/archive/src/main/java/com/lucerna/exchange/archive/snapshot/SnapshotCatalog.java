@@ -70,7 +70,7 @@ public final class SnapshotCatalog {
 
     /** Repeats the reads of headers that ended in an I/O error, and throws if one does so again. */
     public void addUnreadFiles() throws IOException {
-        for (Path file : unreadFiles) {
+        for (Path file : List.copyOf(unreadFiles)) {
             unreadFiles.remove(file);
             addFile(file);
         }
