@@ -28,21 +28,22 @@ public final class MasterSecrets {
         return List.copyOf(secrets);
     }
 
-    /** Generates a new secret unless a rotation is under way, and returns whether it did. Copies both to the gateways. */
+    /**
+     * Generates a new secret, and copies both to the gateways. During a rotation it replaces the newer one, which may have
+     * leaked too, and then returns false.
+     */
     public static boolean startRotation(Deployment deployment) {
         List<byte[]> secrets = readSecrets(deployment, Deployment.ADMINISTRATOR_NAME);
-        boolean isNew = Arrays.equals(secrets.getFirst(), secrets.getLast());
-        byte[] current = secrets.getFirst();
-        if (isNew) {
-            current = new byte[SECRET_BYTES];
-            new SecureRandom().nextBytes(current);
-        }
-        SecretFingerprints.forApiSecrets(deployment).replaceFingerprints(List.of(current, secrets.getLast()));
+        byte[] current = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(current);
+        var fingerprints = SecretFingerprints.forApiSecrets(deployment);
+        fingerprints.replaceFingerprints(List.of(current, secrets.getFirst(), secrets.getLast()));
         for (String nodeName : listHolders(deployment)) {
             SecretFiles.replaceSecret(getPreviousFile(deployment, nodeName), secrets.getLast());
             SecretFiles.replaceSecret(deployment.getMasterSecretFile(nodeName), current);
         }
-        return isNew;
+        fingerprints.replaceFingerprints(List.of(current, secrets.getLast()));
+        return Arrays.equals(secrets.getFirst(), secrets.getLast());
     }
 
     /** Deletes the previous secret, and returns whether there was one. */

@@ -61,7 +61,9 @@ final class DeploymentTest {
 
         assertThat(MasterSecrets.startRotation(deployment)).isFalse();
 
-        assertThat(rotated).isNotEqualTo(original);
+        byte[] leaked = rotated;
+        rotated = MasterSecrets.readSecrets(deployment, "gateway-0").getFirst();
+        assertThat(rotated).isNotEqualTo(original).isNotEqualTo(leaked);
         assertThat(MasterSecrets.readSecrets(deployment, "gateway-1")).containsExactly(rotated, original);
         assertThat(MasterSecrets.finishRotation(deployment)).isTrue();
         assertThat(MasterSecrets.readSecrets(deployment, "gateway-1")).containsExactly(rotated);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
         name = "master-secret",
         description = {
             "Replace the secret that all API keys derive from. Restart the gateways after each step.",
-            "rotate: give every key a new secret, and accept the previous one too.",
+            "rotate: give every key a new secret, and accept the one from before the rotation too.",
             "retire: stop accepting the previous one."
         })
 final class MasterSecretCommand implements Runnable {
@@ -34,7 +34,7 @@ final class MasterSecretCommand implements Runnable {
             case ROTATE ->
                 MasterSecrets.startRotation(deployment)
                         ? "generated a new secret"
-                        : "kept the new secret of the rotation that is under way";
+                        : "replaced the new secret of the rotation that is under way, so traders who have changed over need their keys again";
             case RETIRE ->
                 MasterSecrets.finishRotation(deployment)
                         ? "deleted the previous secret"
