@@ -9,8 +9,7 @@ The stalled operator still answered heartbeats, so the others saw a leader with 
 That leader could never commit the `REJOIN` entry.
 
 The leader now leaves out of the majority that it reports any operator, itself included, whose disk has taken none of the
-waiting entries for 5 election timeouts. The query then runs, and the healthy operators elect a leader. The check for a
-leader's own quorum is unchanged: a step-down there would start elections whenever one disk that all operators share is slow.
+waiting entries for 5 election timeouts. The query then runs, and the healthy operators elect a leader.
 
 The restart costs an outage of about 5 election timeouts in this case.
 `RecoveryTest.restartedNodeFormsAMajorityWithoutAStalledDisk` shows it.

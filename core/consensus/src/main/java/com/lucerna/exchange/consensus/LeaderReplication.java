@@ -27,6 +27,7 @@ final class LeaderReplication {
     private final SyncProgress ownSync = new SyncProgress();
 
     private long termStartIndex = Long.MAX_VALUE;
+    private int stalledMask;
     private long newBytes;
     private boolean isLogFull;
 
@@ -43,6 +44,7 @@ final class LeaderReplication {
 
     void startTerm() {
         termStartIndex = Long.MAX_VALUE;
+        stalledMask = 0;
         ownSync.restartTimer(state);
         for (FollowerProgress follower : followers) {
             follower.sync.restartTimer(state);
@@ -87,6 +89,7 @@ final class LeaderReplication {
     int poll() {
         appendControlEntries();
         advanceCommitIndex();
+        updateStalledMask();
         int activeVoterMask = getSyncingVoterMask();
         state.recordLeaderContact(state.config.nodeId(), activeVoterMask);
         int workCount = 0;
@@ -167,15 +170,31 @@ final class LeaderReplication {
      * Returns the active voters less those whose disks are stalled or full. The nodes take a majority of these for a
      * leader that can commit a REJOIN entry, and decline a recovery's query for its sake.
      */
-    private int getSyncingVoterMask() {
-        int selfMask = 1 << state.config.nodeId();
-        int mask = ownSync.isStalled(log.getDurableIndex(), state) ? 0 : selfMask;
-        for (FollowerProgress follower : followers) {
-            boolean isStalled = follower.sync.isStalled(follower.matchIndex, state);
-            mask |= isActiveVoter(follower) && !isStalled ? 1 << follower.nodeId : 0;
-        }
+    int getSyncingVoterMask() {
+        int mask = getActiveVoterMask() & ~stalledMask;
         // An empty mask stands for no contact with a leader.
-        return mask == 0 ? selfMask : mask;
+        return mask == 0 ? 1 << state.config.nodeId() : mask;
+    }
+
+    /** Returns whether stalled disks keep this leader from committing, although the other nodes are a majority. */
+    boolean isBlockedByMinority() {
+        int allMask = (1 << state.config.nodeCount()) - 1;
+        return stalledMask != 0 && !state.isMajority(getSyncingVoterMask()) && state.isMajority(allMask & ~stalledMask);
+    }
+
+    boolean isStalled(int nodeId) {
+        return (stalledMask & (1 << nodeId)) != 0;
+    }
+
+    private void updateStalledMask() {
+        stalledMask = ownSync.isStalled(log.getDurableIndex(), state) ? 1 << state.config.nodeId() : 0;
+        for (FollowerProgress follower : followers) {
+            if (!isActiveVoter(follower)) {
+                follower.sync.restartTimer(state);
+            } else if (follower.sync.isStalled(follower.matchIndex, state)) {
+                stalledMask |= 1 << follower.nodeId;
+            }
+        }
     }
 
     /** Returns the shortest time within which a majority has replied. */

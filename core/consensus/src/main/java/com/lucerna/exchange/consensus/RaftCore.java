@@ -293,6 +293,11 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
+    public boolean isSyncingVoter(int peerId) {
+        return isVoter(peerId) && !leader.isStalled(peerId);
+    }
+
+    @Override
     public void deferCatchUp(int peerId, long minIndex) {
         leader.getFollower(peerId).deferredIndex = minIndex;
     }

@@ -83,6 +83,9 @@ public interface RaftNode {
     /** On the leader, returns whether the latest incarnation of {@code peerId} has reported that it is recovered. */
     boolean isVoter(int peerId);
 
+    /** On the leader, returns whether {@code peerId} is a voter whose disk is not stalled or full. */
+    boolean isSyncingVoter(int peerId);
+
     /**
      * On the leader, sends only heartbeats to {@code peerId} while it is no voter and its log ends before
      * {@code minIndex}, because it is about to install a later snapshot. 0 or a new term ends that.

@@ -2,6 +2,7 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -229,6 +230,34 @@ class RecoveryTest {
 
         assertThat(cluster.waitUntil(cluster.getRaft(restartedId)::isRecovered)).isLessThan(1500);
         cluster.commitEntries(10);
+    }
+
+    @ParameterizedTest(name = "nodeCount={0} stalledRank={1}")
+    @CsvSource({"3, 0", "5, 0", "5, 3"})
+    void healthyMajorityReplacesALeaderThatAStalledDiskBlocks(int nodeCount, int stalledRank) {
+        TestCluster blocked = TestCluster.createRunning(nodeCount, 1);
+        int oldLeaderId = blocked.findLeader();
+        for (int rank = 1; rank <= nodeCount / 2; rank++) {
+            blocked.isBlocked[oldLeaderId][blocked.getPeer(oldLeaderId, rank)] = true;
+            blocked.isBlocked[blocked.getPeer(oldLeaderId, rank)][oldLeaderId] = true;
+        }
+        blocked.nodes[blocked.getPeer(oldLeaderId, stalledRank)].syncIntervalMs = Integer.MAX_VALUE;
+        blocked.propose(oldLeaderId);
+
+        assertThat(blocked.waitUntil(() -> blocked.findLeader() >= 0 && blocked.findLeader() != oldLeaderId))
+                .isLessThan(1500);
+        blocked.commitEntries(10);
+    }
+
+    @Test
+    void leaderStaysWhileEveryDiskIsStalled() {
+        long term = cluster.getRaft(leaderId).getTerm();
+        Arrays.stream(cluster.nodes).forEach(node -> node.syncIntervalMs = Integer.MAX_VALUE);
+        cluster.propose(leaderId);
+        cluster.run(3000);
+
+        assertThat(cluster.findLeader()).isEqualTo(leaderId);
+        assertThat(cluster.getRaft(leaderId).getTerm()).isEqualTo(term);
     }
 
     @Test

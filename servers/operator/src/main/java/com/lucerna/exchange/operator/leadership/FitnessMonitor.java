@@ -33,6 +33,7 @@ public final class FitnessMonitor {
     private final FailureRecord failure = new FailureRecord();
     private final SurgeDetector surge = new SurgeDetector();
     private final Fitness[] peers;
+    private final Fitness[] candidates;
     private final long[] reportTimesNs;
     private final LinkProbe[] probes;
     private final long[] peerDelaysNs;
@@ -49,6 +50,7 @@ public final class FitnessMonitor {
         this.gateways = gateways;
         chooser = new SuccessorChooser(spec.getElectionTimeoutNs());
         peers = new Fitness[spec.getOperatorCount()];
+        candidates = new Fitness[peers.length];
         reportTimesNs = new long[peers.length];
         probes = new LinkProbe[peers.length];
         peerDelaysNs = new long[peers.length];
@@ -116,8 +118,10 @@ public final class FitnessMonitor {
     }
 
     private void compareWithPeers(Fitness own, long elapsedNs) {
-        SuccessorChooser.Choice choice = chooser.chooseSuccessor(own, peers, elapsedNs);
-        if (choice != null && raft.isVoter(choice.successorId())) {
+        // A peer's own report does not show that its disk is stalled.
+        Arrays.setAll(candidates, peerId -> raft.isSyncingVoter(peerId) ? peers[peerId] : Fitness.UNKNOWN);
+        SuccessorChooser.Choice choice = chooser.chooseSuccessor(own, candidates, elapsedNs);
+        if (choice != null) {
             LOG.warn("Handing over to operator id={}, because this operator {}", choice.successorId(), choice.reason());
             failure.recordFailure(own.serviceDelayNs(), lastSampleNs);
             raft.transferLeadership(choice.successorId(), choice.reason());

@@ -50,6 +50,34 @@ class PartialFailureTest {
     }
 
     @Test
+    void leaderWithoutGatewaysPassesOverFollowersWithStalledDisks() {
+        assertPasses(5, 2_000, simulation -> {
+            OperatorServer firstLeader = startTrading(simulation);
+            OperatorServer stalled = Scripts.listFollowers(simulation).getFirst();
+            Runnable resumeDisk = stalled.slowDisks(100_000, 0);
+            Runnable resumeLeader = firstLeader.pause();
+            simulation.runForMs(500);
+            resumeLeader.run();
+            OperatorServer leader = getLeader(simulation);
+            // The other followers become a little slower, so the stalled one looks best.
+            List<Runnable> repairs = Scripts.listFollowers(simulation).stream()
+                    .filter(follower -> !follower.equals(stalled))
+                    .map(follower -> follower.starveCpus(2))
+                    .toList();
+            simulation.runForMs(1_000);
+            Runnable heal =
+                    simulation.injector.partitionHosts(List.of(leader.getHost()), simulation.listGatewayHosts());
+
+            simulation.runForMs(1_000);
+
+            assertThat(getLeader(simulation)).isNotIn(leader, stalled);
+            repairs.forEach(Runnable::run);
+            resumeDisk.run();
+            heal.run();
+        });
+    }
+
+    @Test
     void leaderThatIsCutOffFromOneGatewayHandsOverBeforeAnyRefusal() {
         RunResult result = assertPasses(3, 2_000, simulation -> {
             OperatorServer leader = startTrading(simulation);
