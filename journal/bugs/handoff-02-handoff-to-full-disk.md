@@ -18,3 +18,6 @@ Green's access to the registry is no condition, because a handoff must complete 
 **Cost.** One field in `PeerStatus`. After an I/O error on its snapshot volume, an operator counts as unfit until its next snapshot.
 
 **Tests.** `HandoffReadinessTest.greenTakesOverOnlyIfAMajorityHasDiskSpace`, `UpgradeStatusTest`.
+
+The tester's script waits for `READY`, which no longer comes. A copy that also accepts `DEGRADED` and announces with `--force` saw both
+attempts aborted, and the old cluster trading on.

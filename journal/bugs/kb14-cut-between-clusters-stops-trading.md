@@ -29,3 +29,6 @@ upgrade from a released version.
 
 **Tests.** `HandoffNetworkTest.gatewaysCarryCommitAcrossACutBetweenTheClusters`, `greenFindsAWitnessForABlueThatReachesNoGateway`,
 `CommitProofsTest`. The matrix and the simulator now apply the limit of 1 s to a partition of the clusters.
+
+**Runs.** The tester's script had its first acknowledgment 0.2 s into the cut. The matrix's `partition_clusters/reported` had a gap of 258 ms, once,
+with first-tier JVM options. That run **failed** on 33 violations of the kind `web`; the three that I read were REST retries answered with `DUPLICATE_CLIENT_ORDER_ID`.

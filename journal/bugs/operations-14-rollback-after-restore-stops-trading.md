@@ -19,3 +19,6 @@ Counting green's feed links was rejected: a shard keeps its standby feed on one 
 
 **Tests.** `HandoffCoordinatorTest.abortsWhenAShardCannotUseGreenAtSeal`, `HandoffReadinessTest.greenTakesOverOnlyIfGatewaysReachAFeedPort`,
 `UpgradeStatusTest.awaitsGatewaysThatObjectToTheOldLeader`.
+
+The tester's script goes from the newest rules to version 2 in one step, and waits for `READY`. Both are refused now, so it was rerun as a copy
+that goes through version 3 and announces with `--force`.
