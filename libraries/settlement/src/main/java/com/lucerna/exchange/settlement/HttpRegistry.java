@@ -121,6 +121,16 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         client.postResource("depositreceipts", receipt, Map.class);
     }
 
+    @Override
+    public ClusterReceipt getClusterReceipt() {
+        return client.getResource("clusterreceipts", ClusterReceipt.class);
+    }
+
+    @Override
+    public void postClusterReceipt(ClusterReceipt receipt) {
+        client.postResource("clusterreceipts", receipt, Map.class);
+    }
+
     /** Declares that the running registry's journal is complete. The client needs the registry's own certificate. */
     public void confirmJournal() {
         client.postResource("confirmations", Map.of(), Map.class);

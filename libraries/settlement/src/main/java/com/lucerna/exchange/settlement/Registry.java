@@ -68,4 +68,9 @@ public interface Registry {
 
     /** Presents a receipt. If the registry lacks its deposits, it restores them when the administrator accepts the loss. */
     void postDepositReceipt(DepositReceipt receipt);
+
+    ClusterReceipt getClusterReceipt();
+
+    /** Presents a receipt. If the registry lacks its upgrades, it restores them when the administrator accepts the loss. */
+    void postClusterReceipt(ClusterReceipt receipt);
 }

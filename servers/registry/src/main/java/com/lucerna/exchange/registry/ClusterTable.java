@@ -131,6 +131,20 @@ final class ClusterTable {
         setState(record, ClusterRecord.State.CONFIRMED);
     }
 
+    /** Adds a lost record, or gives a pending one its lost outcome. Returns whether that changed the table. */
+    boolean restoreRecord(ClusterRecord lost) {
+        boolean isMissing = getHistory()
+                .findAnnouncement(lost.announcement().id())
+                .map(known -> known.announcement().equals(lost.announcement())
+                        && known.state() == ClusterRecord.State.PENDING
+                        && lost.state() != known.state())
+                .orElse(true);
+        if (isMissing) {
+            putRecord(lost.announcement(), lost.signature(), lost.state());
+        }
+        return isMissing;
+    }
+
     private static void checkMajority(
             ClusterDescription cluster, int generation, Signable statement, List<MemberSignature> signatures) {
         if (generation != cluster.generation()) {

@@ -61,7 +61,7 @@ final class Receipts {
                         || receipt.lastDepositNumber() > ledger.getLastDepositNumber());
     }
 
-    private long getLossCount() {
+    long getLossCount() {
         return tables.queryLong("SELECT max(number) FROM accepted_losses");
     }
 }

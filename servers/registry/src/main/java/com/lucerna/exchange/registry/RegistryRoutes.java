@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SignedApproval;
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
+import com.lucerna.exchange.settlement.ClusterReceipt;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
@@ -65,6 +66,11 @@ final class RegistryRoutes implements Routes {
                 registry.getDepositReceipts(parsePage(uri).after());
             case "POST depositreceipts" -> {
                 registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
+                yield Map.of();
+            }
+            case "GET clusterreceipts" -> registry.getClusterReceipt();
+            case "POST clusterreceipts" -> {
+                registry.postClusterReceipt(parseJson(body, ClusterReceipt.class));
                 yield Map.of();
             }
             case "POST checkpoints" -> {

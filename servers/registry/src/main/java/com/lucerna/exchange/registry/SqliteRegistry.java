@@ -13,6 +13,7 @@ import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.CheckpointSubmission;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.ClusterReceipt;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
@@ -45,6 +46,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     private final Receipts receipts;
     private final DepositReceipts depositReceipts;
+    private final ClusterReceipts clusterReceipts;
     private volatile boolean hasCaughtUp;
 
     /** Creates a registry that answers nothing until {@link #catchUp} has succeeded. */
@@ -55,6 +57,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
+        clusterReceipts = new ClusterReceipts(clusters, receipts, genesis.walletMasterSecret());
         depositReceipts = new DepositReceipts(ledger, genesis.walletMasterSecret());
     }
 
@@ -124,6 +127,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
                     depositCursor > receipt.lastDepositNumber()
                             ? depositReceipts.restoreDeposits(depositCursor, creditedTotal)
                             : depositReceipts.restoreDeposits(receipt.lastDepositNumber(), receipt.depositedTotal()));
+            report.addAll(clusterReceipts.restoreClusters());
             report.add("Other changes of wallets after entry_count=" + tables.getEntryCount()
                     + " are lost: repeat the later fundings of wallets and the later claims.");
             receipts.acceptLoss(receipt);
@@ -150,6 +154,24 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
             depositReceipts.addReceipt(receipt);
             return true;
         });
+    }
+
+    @Override
+    public ClusterReceipt getClusterReceipt() {
+        return computeReadOnly(clusterReceipts::createReceipt);
+    }
+
+    @Override
+    public void postClusterReceipt(ClusterReceipt receipt) {
+        checkCaughtUp();
+        tables.computeReadOnly(() -> {
+            clusterReceipts.addReceipt(receipt);
+            return true;
+        });
+    }
+
+    ClusterReceipt getReturnedClusterReceipt() {
+        return clusterReceipts.getLatestReceipt();
     }
 
     @Override

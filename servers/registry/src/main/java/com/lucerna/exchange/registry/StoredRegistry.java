@@ -8,6 +8,7 @@ import com.lucerna.exchange.registry.journal.FileJournal;
 import com.lucerna.exchange.registry.journal.Journal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.registry.journal.VersionOneDatabase;
+import com.lucerna.exchange.settlement.ClusterReceipt;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositReceiptFile;
 import com.lucerna.exchange.settlement.JournalReceipt;
@@ -31,6 +32,8 @@ public final class StoredRegistry implements AutoCloseable {
     private final SqliteRegistry registry;
     private final Path lostReceiptFile;
     private final DepositReceiptFile lostDepositFile;
+    private final Path lostClusterFile;
+    private ClusterReceipt savedClusters;
     private final JournalConfirmation confirmation;
     private final Digest secret;
     private final Set<Digest> savedDepositTags = new HashSet<>();
@@ -48,6 +51,8 @@ public final class StoredRegistry implements AutoCloseable {
         versionOneDatabase = new VersionOneDatabase(databaseFile, genesis.exchangeId());
         registry = new SqliteRegistry(journal, genesis);
         lostDepositFile = new DepositReceiptFile(databaseFile.resolveSibling("lost-deposits.jsonl"));
+        lostClusterFile = databaseFile.resolveSibling("lost-clusters.json");
+        savedClusters = ClusterReceipt.readFile(lostClusterFile);
         secret = genesis.walletMasterSecret();
         confirmation = new JournalConfirmation(registry, secret, SystemNanoClock.INSTANCE);
     }
@@ -81,6 +86,7 @@ public final class StoredRegistry implements AutoCloseable {
         }
         registry.catchUp(savedReceipt);
         if (!hasStarted) {
+            registry.postClusterReceipt(savedClusters);
             lostDepositFile.readReceipts(receipt -> {
                 registry.postDepositReceipt(receipt);
                 if (receipt.verifyTag(secret)) {
@@ -89,6 +95,7 @@ public final class StoredRegistry implements AutoCloseable {
             });
         }
         saveLostDeposits();
+        saveLostClusters();
         registry.findLostReceipt()
                 .filter(receipt -> !receipt.equals(savedReceipt))
                 .ifPresent(this::saveLostReceipt);
@@ -140,6 +147,14 @@ public final class StoredRegistry implements AutoCloseable {
         if (!unsaved.isEmpty()) {
             lostDepositFile.appendReceipts(unsaved);
             unsaved.forEach(receipt -> savedDepositTags.add(receipt.tag()));
+        }
+    }
+
+    private void saveLostClusters() {
+        ClusterReceipt returned = registry.getReturnedClusterReceipt();
+        if (!returned.equals(savedClusters) && registry.findLostReceipt().isPresent()) {
+            returned.writeFile(lostClusterFile);
+            savedClusters = returned;
         }
     }
 

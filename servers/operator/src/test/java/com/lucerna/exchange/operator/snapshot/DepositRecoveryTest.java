@@ -8,6 +8,9 @@ import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.ClusterReceipt;
+import com.lucerna.exchange.settlement.ClusterRecord;
 import com.lucerna.exchange.settlement.Deposit;
 import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositReceiptFile;
@@ -24,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A registry that accepts the loss of entries takes its deposits back from an operator's receipts. */
 class DepositRecoveryTest {
@@ -114,6 +119,33 @@ class DepositRecoveryTest {
         registry.acceptLoss();
         lateOperator.renewReceipt();
         assertThat(readDeposits()).isEqualTo(confirmed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresAnUpgradeOnlyFromAGenuineReceipt(boolean isForged) {
+        ClusterHistory initial = registry.getClusters();
+        try (var cluster = new SnapshotCluster()) {
+            cluster.registry.close();
+            cluster.registry = registry;
+            cluster.announceHandoff(5, 2);
+            new ReceiptFile(registry, directory).renewReceipt();
+        }
+        Path file = directory.resolve("registry-clusters.json");
+        ClusterReceipt genuine = ClusterReceipt.readFile(file);
+        assertThat(genuine.history().findPending()).isPresent();
+        if (isForged) {
+            ClusterRecord pending = genuine.history().records().getLast();
+            var confirmed =
+                    new ClusterRecord(pending.announcement(), pending.signature(), ClusterRecord.State.CONFIRMED);
+            new ClusterReceipt(0, new ClusterHistory(List.of(initial.records().getFirst(), confirmed)), genuine.tag())
+                    .writeFile(file);
+        }
+
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        assertThat(registry.getClusters()).isEqualTo(isForged ? initial : genuine.history());
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the registry's latest receipt durably, by which a registry that returns on old disks learns that they are old, and returns
- * the deposits that such a registry has lost.
+ * the deposits and upgrades that such a registry has lost.
  */
 public final class ReceiptFile {
     /** The names of an operator's receipt files start with this. They describe the registry, so a restore keeps them. */
@@ -28,14 +28,17 @@ public final class ReceiptFile {
     private final Registry registry;
     private final Path file;
     private final DepositReceiptStore deposits;
+    private final ClusterReceiptStore clusters;
     private @Nullable JournalReceipt receipt;
     private JournalReceipt savedReceipt = JournalReceipt.NONE;
+    private JournalReceipt receiptOfClusters = JournalReceipt.NONE;
     private int failureCount;
     private boolean isWriteFailing;
 
     public ReceiptFile(Registry registry, Path dataDirectory) {
         this.registry = registry;
         file = dataDirectory.resolve(NAME_PREFIX + "receipt.json");
+        clusters = new ClusterReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "clusters.json"));
         deposits = new DepositReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "deposits.jsonl"));
     }
 
@@ -54,6 +57,10 @@ public final class ReceiptFile {
                 saveReceipt(receipt);
             }
             deposits.fetchReceipts(receipt.lastDepositNumber());
+            if (!receipt.equals(receiptOfClusters)) {
+                clusters.fetchReceipt();
+                receiptOfClusters = receipt;
+            }
             isWriteFailing = false;
         } catch (IOException | UncheckedIOException e) {
             if (!isWriteFailing) {
@@ -79,6 +86,7 @@ public final class ReceiptFile {
             return earlier;
         } catch (RegistryUnavailableException e) {
             if (failureCount % FAILURES_PER_UPLOAD == 0) {
+                clusters.postReceipt();
                 deposits.postReceipts();
             }
             failureCount++;
