@@ -16,7 +16,8 @@ blocking calls, so its memory was bounded, but three clients that stalled held a
 
 **Wrong guesses.** Closing an unwritable channel is not enough. A pong has 2 bytes but holds about 180 bytes of heap, so a limit of
 1 MiB allows tens of MiB for each of 3,000 connections. So a message counts as at least 256 bytes, and a port has a total
-of 256 MiB, above which each connection may hold 64 KiB. Clearing `autoRead` does not work either: Netty's decoders request
+of 256 MiB, above which the connections that have held over 64 KiB for the longest are closed. The first version only checked a connection at its own next write, so
+each could still hold one large response. Clearing `autoRead` does not work either: Netty's decoders request
 more input by themselves.
 
 **Cost.** One listener and two atomic additions for each write; not measured. While a port is over its total, a reader that is

@@ -3,10 +3,13 @@ package com.lucerna.exchange.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.channels.ClosedChannelException;
+import java.util.LinkedHashSet;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a connection whose peer does not read. Every encoded message passes it, including the replies that Netty's own
@@ -20,24 +23,51 @@ final class OutputLimiter extends ChannelOutboundHandlerAdapter {
 
     static final long MAX_PORT_BYTES = 256 << 20;
 
-    /** The limit of each connection while those of its port together exceed {@link #MAX_PORT_BYTES}. */
-    static final int REDUCED_LIMIT_BYTES = 64 << 10;
+    /** A connection with more output than this is closed if those of its port together exceed {@link #MAX_PORT_BYTES}. */
+    static final int BACKLOG_BYTES = 64 << 10;
 
-    private final AtomicLong portQueuedBytes;
-    private long queuedBytes;
+    /** What the connections of one port share. */
+    static final class PortOutput {
+        final AtomicLong queuedBytes = new AtomicLong();
+        private final LinkedHashSet<OutputLimiter> backlogsByAge = new LinkedHashSet<>();
 
-    /** All connections of a port share {@code portQueuedBytes}. */
-    OutputLimiter(AtomicLong portQueuedBytes) {
-        this.portQueuedBytes = portQueuedBytes;
+        private synchronized void setBacklog(OutputLimiter limiter, boolean hasBacklog) {
+            if (hasBacklog) {
+                backlogsByAge.add(limiter);
+            } else {
+                backlogsByAge.remove(limiter);
+            }
+        }
+
+        private synchronized @Nullable OutputLimiter takeOldestBacklog() {
+            return backlogsByAge.isEmpty() ? null : backlogsByAge.removeFirst();
+        }
+
+        /** Closes the oldest backlogs first, so that peers that do not read cannot deny a large response to one that does. */
+        private void closeExcessBacklogs() {
+            long excessBytes = queuedBytes.get() - MAX_PORT_BYTES;
+            for (OutputLimiter oldest; excessBytes > 0 && (oldest = takeOldestBacklog()) != null; ) {
+                excessBytes -= oldest.queuedBytes.get();
+                oldest.closeConnection();
+            }
+        }
+    }
+
+    private final PortOutput port;
+    private final ChannelPipeline pipeline;
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    OutputLimiter(PortOutput port, ChannelPipeline pipeline) {
+        this.port = port;
+        this.pipeline = pipeline;
     }
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        if (queuedBytes > context.channel().config().getWriteBufferHighWaterMark()
-                || (queuedBytes > REDUCED_LIMIT_BYTES && portQueuedBytes.get() > MAX_PORT_BYTES)) {
-            // This bypasses the TLS handler, which would wait until the peer has read its close_notify.
-            context.pipeline().firstContext().close();
+        if (queuedBytes.get() > context.channel().config().getWriteBufferHighWaterMark()) {
+            closeConnection();
         }
+        port.closeExcessBacklogs();
         if (!context.channel().isOpen()) {
             ReferenceCountUtil.release(message);
             promise.tryFailure(new ClosedChannelException());
@@ -48,8 +78,20 @@ final class OutputLimiter extends ChannelOutboundHandlerAdapter {
         context.write(message, promise.unvoid().addListener(_ -> addQueuedBytes(-messageBytes)));
     }
 
+    /** This bypasses the TLS handler, which would wait until the peer has read its close_notify. */
+    private void closeConnection() {
+        ChannelHandlerContext first = pipeline.firstContext();
+        if (first != null) {
+            first.close();
+        }
+    }
+
     private void addQueuedBytes(int byteCount) {
-        queuedBytes += byteCount;
-        portQueuedBytes.addAndGet(byteCount);
+        port.queuedBytes.addAndGet(byteCount);
+        long previousBytes = queuedBytes.getAndAdd(byteCount);
+        boolean hasBacklog = previousBytes + byteCount > BACKLOG_BYTES;
+        if (hasBacklog != (previousBytes > BACKLOG_BYTES)) {
+            port.setBacklog(this, hasBacklog);
+        }
     }
 }

@@ -12,7 +12,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /** Binds Netty servers whose connections are shared fairly between their source addresses, and have bounded output. */
@@ -31,7 +30,7 @@ public final class ServerChannels {
             InetSocketAddress address,
             SourceQuota<Channel> quota,
             BiConsumer<Channel, Object> initializer) {
-        var portQueuedBytes = new AtomicLong();
+        var portOutput = new OutputLimiter.PortOutput();
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
@@ -43,7 +42,7 @@ public final class ServerChannels {
                         admitChannel(quota, source, channel);
                         if (channel.isOpen()) {
                             initializer.accept(channel, source);
-                            limitOutput(channel.pipeline(), new OutputLimiter(portQueuedBytes));
+                            limitOutput(channel.pipeline(), new OutputLimiter(portOutput, channel.pipeline()));
                         }
                     }
                 })

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A write that is never flushed stands for output that the peer does not read. */
@@ -13,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class OutputLimiterTest {
     private static final int LIMIT_BYTES = 1 << 20;
 
-    private final AtomicLong portQueuedBytes = new AtomicLong();
+    private final OutputLimiter.PortOutput port = new OutputLimiter.PortOutput();
+    private final AtomicLong portQueuedBytes = port.queuedBytes;
 
     @Test
     void chargesShortMessagesForTheirHeap() {
@@ -25,7 +28,20 @@ class OutputLimiterTest {
     void lowersTheLimitWhileThePortIsOverItsOwn() {
         portQueuedBytes.set(OutputLimiter.MAX_PORT_BYTES);
 
-        assertThat(countWritesUntilClosed(1_024)).isEqualTo(OutputLimiter.REDUCED_LIMIT_BYTES / 1_024 + 2);
+        assertThat(countWritesUntilClosed(1_024)).isEqualTo(OutputLimiter.BACKLOG_BYTES / 1_024 + 2);
+    }
+
+    @Test
+    void closesTheOldestOfManyConnectionsThatEachHoldOneLargeResponse() {
+        byte[] response = new byte[4 << 20];
+        List<EmbeddedChannel> channels =
+                Stream.generate(this::createChannel).limit(100).toList();
+
+        channels.forEach(channel -> channel.write(Unpooled.wrappedBuffer(response)));
+
+        assertThat(portQueuedBytes).hasValue(OutputLimiter.MAX_PORT_BYTES + response.length);
+        assertThat(channels.subList(0, 35)).noneMatch(EmbeddedChannel::isOpen);
+        assertThat(channels.subList(35, 100)).allMatch(EmbeddedChannel::isOpen);
     }
 
     @Test
@@ -49,7 +65,8 @@ class OutputLimiterTest {
     }
 
     private EmbeddedChannel createChannel() {
-        var channel = new EmbeddedChannel(new OutputLimiter(portQueuedBytes));
+        var channel = new EmbeddedChannel();
+        channel.pipeline().addLast(new OutputLimiter(port, channel.pipeline()));
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(LIMIT_BYTES / 2, LIMIT_BYTES));
         return channel;
     }
