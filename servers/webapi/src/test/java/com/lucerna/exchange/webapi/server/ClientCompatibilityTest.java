@@ -4,6 +4,7 @@ import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.stream.Collectors;
@@ -64,6 +65,18 @@ class ClientCompatibilityTest {
                         .body()
                         .findValues("orderId"))
                 .hasSize(100);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb24-open-orders", message = "More than 10000 orders")
+    void listsMoreThanTenThousandOpenOrders() throws IOException {
+        IntStream.range(0, 10_001).forEach(_ -> fixture.shard.orders.addOrder(1, "", 5, 0));
+
+        var response = sendCall("GET", "v1/openOrders", "symbol=M1");
+
+        assertThat(response.status())
+                .as(response.body().path("msg").asString(""))
+                .isEqualTo(200);
     }
 
     @Test
