@@ -26,21 +26,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The authority that a process trusts and the certificate that it presents. Thread-safe; share one per process. */
 public final class TlsCredentials {
-    private record Usage(LinkKind kind, boolean isServer) {}
+    private record Usage(
+            LinkKind kind, boolean isServer, @Nullable Long historyId) {}
 
     private final AuthorityTrustManager trustManager;
     private final @Nullable PemCertificate identity;
+    private final @Nullable HistoryBinding historyBinding;
     private final Map<Usage, SslContext> contexts = new ConcurrentHashMap<>();
 
     /** Creates credentials from PEM text. Without {@code identity} they can only open {@link LinkKind#CLIENT} links. */
     public TlsCredentials(String authorityCertificate, @Nullable PemCertificate identity) {
-        this(AuthorityTrustManager.parse(authorityCertificate), identity);
+        this(AuthorityTrustManager.parse(authorityCertificate), identity, null);
     }
 
-    private TlsCredentials(AuthorityTrustManager trustManager, @Nullable PemCertificate identity) {
+    private TlsCredentials(
+            AuthorityTrustManager trustManager,
+            @Nullable PemCertificate identity,
+            @Nullable HistoryBinding historyBinding) {
         checkPlatform();
         this.trustManager = trustManager;
         this.identity = identity;
+        this.historyBinding = historyBinding;
         // Reports a malformed file now, and loads the native library before any agent runs.
         prepareContext(identity == null ? LinkKind.CLIENT : LinkKind.INTERNAL, /* isServer= */ false);
     }
@@ -60,7 +66,8 @@ public final class TlsCredentials {
     public static TlsCredentials load(Deployment deployment, String nodeName) {
         return new TlsCredentials(
                 AuthorityTrustManager.load(deployment),
-                PemCertificate.load(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)));
+                PemCertificate.load(deployment.getCertificateFile(nodeName), deployment.getTlsKeyFile(nodeName)),
+                null);
     }
 
     /** Loads the credentials of a client, which only verifies gateways. */
@@ -68,12 +75,25 @@ public final class TlsCredentials {
         return new TlsCredentials(PemCertificate.readText(authorityCertificateFile), null);
     }
 
+    /** Returns these credentials with {@code binding} applied to every {@link LinkKind#INTERNAL} link. */
+    public TlsCredentials bindHistory(HistoryBinding binding) {
+        return new TlsCredentials(trustManager, identity, binding);
+    }
+
+    /** Throws if the finished handshake of {@code engine} shows that {@code peer} has another history. */
+    void checkHistory(PeerIdentity peer, SSLEngine engine) throws SSLException {
+        if (historyBinding != null) {
+            historyBinding.checkPeer(peer, engine.getApplicationProtocol());
+        }
+    }
+
     SSLEngine createEngine(LinkKind kind, boolean isServer) {
         return prepareContext(kind, isServer).newEngine(UnpooledByteBufAllocator.DEFAULT);
     }
 
     SslContext prepareContext(LinkKind kind, boolean isServer) {
-        return contexts.computeIfAbsent(new Usage(kind, isServer), this::createContext);
+        Long historyId = historyBinding != null && kind == LinkKind.INTERNAL ? historyBinding.getHistoryId() : null;
+        return contexts.computeIfAbsent(new Usage(kind, isServer, historyId), this::createContext);
     }
 
     private SslContext createContext(Usage usage) {
@@ -85,6 +105,8 @@ public final class TlsCredentials {
                     .option(
                             OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
                             OpenSslCertificateCompressionConfig.newBuilder().build())
+                    .applicationProtocolConfig(
+                            usage.historyId() == null ? null : HistoryBinding.createProtocolConfig(usage.historyId()))
                     .trustManager(trustManager)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {

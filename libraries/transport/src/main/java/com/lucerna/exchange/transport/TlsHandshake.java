@@ -216,6 +216,7 @@ final class TlsHandshake {
         if (kind == LinkKind.CLIENT && identity.role() != PeerIdentity.Role.GATEWAY) {
             throw new SSLException("expected role=GATEWAY, but the certificate has role=" + identity.role());
         }
+        credentials.checkHistory(identity, activeEngine);
         return identity;
     }
 }

@@ -488,7 +488,7 @@ final class TlsLink extends Selectable implements Link {
         releaseResources();
         if (isAnnounced) {
             listener.onClose(this, closeReason);
-        } else if (kind == LinkKind.INTERNAL) {
+        } else if (kind == LinkKind.INTERNAL && !HistoryBinding.isRefusal(closeReason)) {
             LOGGER.info("rejected an internal connection: reason={}", closeReason);
         }
     }

@@ -24,7 +24,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -475,6 +477,44 @@ class EpollNetworkTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Test
+    void refusesBothEndsOfALinkBetweenHistoriesUntilTheIdsAgree() {
+        var clientHistoryId = new AtomicLong(0);
+        createNetwork(bindHistory(OPERATOR, () -> 7, false)).listen(address, LinkKind.INTERNAL, server);
+        TlsCredentials credentials = bindHistory(GATEWAY, clientHistoryId::get, false);
+        assertThat(connectUntilClosed(credentials, LinkKind.INTERNAL)).contains("does not have history_id=0");
+        assertThat(client.links).isEmpty();
+
+        clientHistoryId.set(7);
+        Link link = networks.getLast().connect(address, LinkKind.INTERNAL, client);
+        pollUntil(link::isOpen);
+        send(link, new byte[1]);
+        link.flush();
+        pollUntil(() -> !server.frames.isEmpty());
+        assertThat(server.links).hasSize(1);
+    }
+
+    @Test
+    void acceptsAPeerWithoutAHistoryIdOnlyIfNoneIsRequired() {
+        createNetwork(AUTHORITY.issueCredentials(OPERATOR)).listen(address, LinkKind.INTERNAL, server);
+        assertThat(connectUntilClosed(bindHistory(GATEWAY, () -> 7, true), LinkKind.INTERNAL))
+                .contains("does not prove history_id=7");
+        Link link = createNetwork(bindHistory(GATEWAY, () -> 7, false)).connect(address, LinkKind.INTERNAL, client);
+        pollUntil(link::isOpen);
+        assertThat(client.links).containsExactly(link);
+    }
+
+    @Test
+    void closesAnAcceptedLinkThatLacksARequiredHistoryId() {
+        createNetwork(bindHistory(OPERATOR, () -> 7, true)).listen(address, LinkKind.INTERNAL, server);
+        connectUntilClosed(AUTHORITY.issueCredentials(GATEWAY), LinkKind.INTERNAL);
+        assertThat(server.links).isEmpty();
+    }
+
+    private static TlsCredentials bindHistory(PeerIdentity identity, LongSupplier historyId, boolean isRequired) {
+        return AUTHORITY.issueCredentials(identity).bindHistory(new HistoryBinding(historyId, _ -> isRequired));
     }
 
     private Link openInternalLink() {

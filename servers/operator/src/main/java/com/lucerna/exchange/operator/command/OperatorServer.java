@@ -33,6 +33,8 @@ import com.lucerna.exchange.storage.SegmentedLog;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.HistoryBinding;
+import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -86,7 +88,7 @@ final class OperatorServer {
         CompletableFuture<TlsCredentials> pendingCredentials = CompletableFuture.supplyAsync(
                 () -> {
                     OperatorKeys.checkKeys(deployment, generation, operatorId);
-                    return TlsCredentials.load(deployment, name);
+                    return TlsCredentials.load(deployment, name).bindHistory(createHistoryBinding());
                 },
                 Thread.ofPlatform().name("key-loader").daemon()::start);
         log = SegmentedLog.open(
@@ -132,6 +134,15 @@ final class OperatorServer {
         preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);
         CpuPlacement.setDemandSupplier(() -> cpuDemand.updateDemand(CpuDemandTracker.findStage(node.getReport())));
+    }
+
+    /** The id stays that of the claimed disks. An earlier release states none, and its log could win an election. */
+    private HistoryBinding createHistoryBinding() {
+        return new HistoryBinding(
+                spec::historyId,
+                peer -> spec.historyId() != ExchangeHistory.ORIGINAL.historyId()
+                        && peer.role() == PeerIdentity.Role.OPERATOR
+                        && peer.generation() == spec.getGeneration());
     }
 
     private void expectArchives(Deployment deployment, String name) {

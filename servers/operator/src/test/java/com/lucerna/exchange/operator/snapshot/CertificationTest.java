@@ -151,6 +151,22 @@ class CertificationTest {
     }
 
     @Test
+    void postsNoCertificateWithoutAMajorityOfItsHistory() {
+        cluster.isRegistryUp = false;
+        cluster.completeEpoch(1);
+        nodes.get(1).killAgent();
+        nodes.get(2).killAgent();
+        node.restartAgent();
+        cluster.isRegistryUp = true;
+        cluster.runFor(3000);
+        assertThat(cluster.getRegisteredEpochs()).isEmpty();
+        nodes.get(1).volume = new MemoryVolume(1L << 30);
+        nodes.get(1).startAgent();
+        cluster.runFor(3000);
+        assertThat(cluster.getRegisteredEpochs()).containsExactly(1L);
+    }
+
+    @Test
     void repostsRefusedCheckpointsAfterAMajoritySignsTheAbort() {
         cluster.announceHandoff(5, 2);
         IntStream.rangeClosed(1, 3).forEach(cluster::completeEpoch);

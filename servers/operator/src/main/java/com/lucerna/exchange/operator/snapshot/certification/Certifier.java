@@ -55,6 +55,14 @@ public final class Certifier {
         this.peers = peers;
     }
 
+    /** Returns whether this operator and its connected peers, which have its history id, are a majority. */
+    public boolean isMajorityConnected() {
+        long peerCount = peers.stream()
+                .filter(peer -> peer.isInOwnCluster() && peer.hasSummary())
+                .count();
+        return peerCount + 1 >= lineage.cluster().getMajorityCount();
+    }
+
     public long getSignedEpoch() {
         return signedEpoch;
     }

@@ -77,7 +77,7 @@ public final class RegistryPublisher {
             nextAbortRepostNs = clock.nanoTime() + ABORT_REPOST_INTERVAL_NS;
         }
         List<AbortCertificate> currentAborts = certifier.collectAbortCertificates(postedAbortIds);
-        List<CheckpointCertificate> queue = store.getQueuedCertificates();
+        List<CheckpointCertificate> queue = listPostableCertificates();
         if (currentAborts.size() > aborts.size()
                 || (!queue.isEmpty() && queue.getLast().checkpoint().epoch() > attemptedEpoch)) {
             nextRoundNs = clock.nanoTime();
@@ -108,8 +108,13 @@ public final class RegistryPublisher {
         return true;
     }
 
+    /** An operator that missed a restore holds certificates of the lost history, and connects to no majority. */
+    private List<CheckpointCertificate> listPostableCertificates() {
+        return certifier.isMajorityConnected() ? store.getQueuedCertificates() : List.of();
+    }
+
     private CompletableFuture<RegistryRound> startRound() {
-        List<CheckpointCertificate> queue = store.getQueuedCertificates();
+        List<CheckpointCertificate> queue = listPostableCertificates();
         if (!queue.isEmpty()) {
             attemptedEpoch = queue.getLast().checkpoint().epoch();
         }
