@@ -83,7 +83,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills the operators of a cluster, and leaves it out of later starts. Its files stay. */
     public void retireGeneration(int generation) {
         DurableFiles.replaceFile(
-                getRetiredMarker(generation),
+                deployment.getRetiredMarker(generation),
                 "While this file exists, 'lucerna cluster' ignores this cluster.\n",
                 DurableFiles.Access.PUBLIC);
         ScrapeTargets.writeFile(deployment);
@@ -167,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the generations that are not retired, in ascending order. */
     public List<Integer> listGenerations() {
         return deployment.listGenerations().stream()
-                .filter(generation -> !Files.exists(getRetiredMarker(generation)))
+                .filter(generation -> !Files.exists(deployment.getRetiredMarker(generation)))
                 .toList();
     }
 
@@ -205,10 +205,6 @@ public final class LocalCluster implements AutoCloseable {
 
     public StatusClient getStatusClient() {
         return statusClient;
-    }
-
-    private Path getRetiredMarker(int generation) {
-        return deployment.directory().resolve("cluster-" + generation + ".retired");
     }
 
     /** Kills every server. That is safe: whatever was acknowledged is synced. */

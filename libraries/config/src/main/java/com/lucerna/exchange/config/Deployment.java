@@ -124,6 +124,11 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
         return directory.resolve("cluster-" + generation + ".toml");
     }
 
+    /** Returns the file whose existence leaves a cluster out of {@code lucerna cluster}. */
+    public Path getRetiredMarker(int generation) {
+        return directory.resolve("cluster-" + generation + ".retired");
+    }
+
     public Path getSettingsFile() {
         return directory.resolve("settings.toml");
     }

@@ -36,6 +36,7 @@ public record DirectoryOwner(int formatVersion, String exchangeId, long historyI
     }
 
     private static DirectoryOwner describeNode(Deployment deployment, String nodeName, String publicKey) {
+        PendingRestore.checkAbsent(deployment);
         return new DirectoryOwner(
                 Deployment.FORMAT_VERSION,
                 deployment.exchange().exchangeId(),

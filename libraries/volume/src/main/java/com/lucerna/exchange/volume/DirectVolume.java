@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** A directory whose files are opened with {@code O_DIRECT} and {@code O_DSYNC}, bypassing the page cache. */
 public final class DirectVolume implements Volume {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectVolume.class);
-    private static final String LOCK_FILE_NAME = ".lock";
+    public static final String LOCK_FILE_NAME = ".lock";
     private static final OpenOption DIRECT_OPTION = findDirectOption();
 
     private final Path directory;

@@ -7,6 +7,7 @@ import com.lucerna.exchange.archive.log.LogRange;
 import com.lucerna.exchange.archive.snapshot.ArchivedSnapshot;
 import com.lucerna.exchange.archive.snapshot.SnapshotCatalog;
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.replay.ReplaySource;
@@ -94,10 +95,10 @@ public final class ArchiveSource implements ReplaySource {
     }
 
     @Override
-    public Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
+    public Optional<CheckpointCertificate> findCertificate(long epoch) {
         return catalog.listSnapshots().stream()
-                .map(ArchivedSnapshot::getCheckpoint)
-                .filter(checkpoint -> checkpoint.epoch() == epoch)
+                .map(ArchivedSnapshot::certificate)
+                .filter(certificate -> certificate.checkpoint().epoch() == epoch)
                 .findFirst();
     }
 

@@ -8,6 +8,7 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
@@ -114,6 +115,15 @@ class RegistryClusterDirectoryTest {
         Files.delete(directory.resolve("witness-v1"));
         assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 1, 5, 50));
         Files.writeString(directory.resolve("watermark.json"), "format_ver");
+        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(Watermark.NONE);
+    }
+
+    @Test
+    void startsAsAWitnessOfTheRestoredClusterOnlyOnce() throws IOException {
+        new RestoredGateway(1, 2).saveMarker(directory);
+        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 0, 0, 0));
+        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 0, 0, 0));
+        Files.delete(directory.resolve("watermark.json"));
         assertThat(new FileWatermarkStore(directory).load()).isEqualTo(Watermark.NONE);
     }
 

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds an operator's files from a {@link ReplaySource}: the snapshot of the latest registered checkpoint, which it
- * computes by replay, and a log with the later entries.
+ * computes by replay, or the source's own start if that is later, and a log with the later entries. They are the files of
+ * the cluster that is active at the end of the source.
  */
 final class BackupBuilder {
     /** The entries lose their Raft terms and indexes. A restore replaces every operator's log, so any will do. */
@@ -35,9 +36,14 @@ final class BackupBuilder {
 
     private BackupBuilder() {}
 
-    /** Fills {@code directory}. {@code certificate} is null if the registry has no checkpoint. */
+    /** Fills {@code directory}. {@code registered} is null if the registry has no checkpoint. */
     static DataLocation buildBackup(
-            ReplaySource source, @Nullable CheckpointCertificate certificate, Path directory, LogSettings settings) {
+            ReplaySource source, @Nullable CheckpointCertificate registered, Path directory, LogSettings settings) {
+        CheckpointCertificate certificate = source.findStartCheckpoint()
+                .filter(checkpoint -> registered == null
+                        || checkpoint.epoch() > registered.checkpoint().epoch())
+                .flatMap(checkpoint -> source.findCertificate(checkpoint.epoch()))
+                .orElse(registered);
         RestoredEpoch start = source.loadStartState();
         ReplaySource.Entries entries = source.openEntries();
         ClusterState state = start.cluster().copyState();
@@ -58,8 +64,14 @@ final class BackupBuilder {
                 generation == address.generation() ? address : new LogAddress(generation, 0, 0),
                 appender -> {
                     for (LogEntry entry; (entry = entries.readNextEntry()) != null; ) {
-                        appender.appendEntry(
-                                TERM, EntryType.APPLICATION, entry.getBuffer(), entry.getOffset(), entry.getLength());
+                        if (state.applyEntry(entry)) {
+                            appender.appendEntry(
+                                    TERM,
+                                    EntryType.APPLICATION,
+                                    entry.getBuffer(),
+                                    entry.getOffset(),
+                                    entry.getLength());
+                        }
                     }
                 });
         return DataLocation.locateBackup(directory, generation);
@@ -87,8 +99,9 @@ final class BackupBuilder {
                 throw RestoreCommand.createOutdatedSourceError("the source", state, checkpoint.epoch());
             }
             outputs.clear();
-            machine.applyEntry(entry, outputs);
-            chain.appendOutputs(state.getPosition(), state.getTimeMs(), outputs.getArray(), 0, outputs.getLength());
+            if (machine.applyEntry(entry, outputs)) {
+                chain.appendOutputs(state.getPosition(), state.getTimeMs(), outputs.getArray(), 0, outputs.getLength());
+            }
         }
     }
 

@@ -1,9 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.UserInputException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,22 +28,8 @@ public final class BackupCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        if (Files.exists(directory)) {
-            throw new UserInputException(directory + " already exists");
-        }
-        DataLocation location = DataLocation.resolveSource(deployment, source);
-        try (var history = new RecordedHistory(deployment, location, startEpoch)) {
-            reportDamage(history, out);
-            HistoryCopier.copyHistory(
-                    history,
-                    DataLocation.locateBackup(directory, location.generation()),
-                    "backup",
-                    loadLogSettings(deployment));
-            DataLocation.markBackupComplete(directory, history.getExchangeId(), location.generation());
-            out.println("snapshot_epoch="
-                    + history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L) + " last_index="
-                    + history.getLog().getLastIndex());
-        }
+        new BackupWriter(deployment, DataLocation.resolveSource(deployment, source), startEpoch, out)
+                .writeBackup(directory);
         return 0;
     }
 }

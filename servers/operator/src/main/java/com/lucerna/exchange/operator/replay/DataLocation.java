@@ -2,6 +2,8 @@ package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.FrozenState;
@@ -28,6 +30,7 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
     record BackupInfo(int formatVersion, String exchangeId, int generation) {}
 
     static DataLocation resolveSource(Deployment deployment, String source) {
+        PendingRestore.checkAbsent(deployment);
         Matcher operatorName = OPERATOR_NAME.matcher(source);
         DataLocation location = operatorName.matches()
                 ? locateOperator(
@@ -42,6 +45,16 @@ record DataLocation(String name, int generation, Path logDirectory, Path snapsho
                     && !(owner.get().exchangeId().equals(deployment.exchange().exchangeId())
                             && owner.get().node().equals(location.name))) {
                 throw new UserInputException("directory=" + directory + " belongs to " + owner.get());
+            }
+            if (owner.isPresent()
+                    && owner.get().historyId()
+                            > ExchangeHistory.loadHistory(deployment).historyId()) {
+                throw new UserInputException(
+                        "directory=" + directory + " has history_id="
+                                + owner.get().historyId()
+                                + ", which is later than that of " + ExchangeHistory.FILE_NAME
+                                + "; copy that file from the last restore. If an earlier release was interrupted in that"
+                                + " restore, this is a partial copy: put back the files of the before-restore-* subdirectories");
             }
         }
         return location;

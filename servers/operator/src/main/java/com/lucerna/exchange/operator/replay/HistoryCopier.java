@@ -25,12 +25,27 @@ final class HistoryCopier {
 
     private HistoryCopier() {}
 
-    /** The log is marked intact last, so an operator on an interrupted copy does not vote. */
-    static void copyHistory(RecordedHistory history, DataLocation target, String ownerId, LogSettings settings) {
+    /**
+     * The log is marked intact last, so an operator on an interrupted copy does not vote.
+     *
+     * @param maxCertifiedEpoch the last epoch after the snapshot whose certificate is copied. A later one may certify
+     *     entries that the log lacks, and would contradict every operator that continues the log.
+     */
+    static void copyHistory(
+            RecordedHistory history,
+            DataLocation target,
+            String ownerId,
+            LogSettings settings,
+            long maxCertifiedEpoch) {
         history.findStartSnapshot().ifPresent(snapshot -> snapshot.copySnapshot(target.snapshotDirectory()));
-        history.getCertificates().forEach(target.openSnapshotFiles()::writeCertificate);
+        long lastEpoch = Math.max(
+                maxCertifiedEpoch,
+                history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L));
+        history.getCertificates().stream()
+                .filter(certificate -> certificate.checkpoint().epoch() <= lastEpoch)
+                .forEach(target.openSnapshotFiles()::writeCertificate);
         OfflineLogReader source = history.getLog();
-        LogAddress start = history.getStartAddress();
+        LogAddress start = history.getCopyAddress();
         writeLog(target, ownerId, settings, start, appender -> {
             for (long index = start.index() + 1; index <= source.getLastIndex() && source.tryRead(index); index++) {
                 appender.appendEntry(

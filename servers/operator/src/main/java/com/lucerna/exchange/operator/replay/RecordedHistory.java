@@ -25,6 +25,7 @@ final class RecordedHistory implements ReplaySource {
     private final DataLocation location;
     private final ClusterConfig cluster;
     private final OfflineLogReader log;
+    private final boolean hasExplicitStart;
     private final NavigableMap<Long, CheckpointCertificate> certificates = new TreeMap<>();
     /** Null for the genesis state. */
     private final @Nullable StoredSnapshot startSnapshot;
@@ -33,6 +34,7 @@ final class RecordedHistory implements ReplaySource {
     RecordedHistory(Deployment deployment, DataLocation location, @Nullable Long startEpoch) {
         this.deployment = deployment;
         this.location = location;
+        hasExplicitStart = startEpoch != null;
         cluster = deployment.loadCluster(location.generation());
         SnapshotFiles files = location.openSnapshotFiles();
         for (long epoch : files.listEpochs(SnapshotFiles.CERTIFICATE)) {
@@ -87,13 +89,24 @@ final class RecordedHistory implements ReplaySource {
     }
 
     @Override
-    public Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
-        return Optional.ofNullable(certificates.get(epoch)).map(CheckpointCertificate::checkpoint);
+    public Optional<CheckpointCertificate> findCertificate(long epoch) {
+        return Optional.ofNullable(certificates.get(epoch));
     }
 
     /** Returns the log index and term just before the first entry to replay. */
     LogAddress getStartAddress() {
         return startSnapshot == null ? new LogAddress(cluster.generation(), 0, 0) : getOwnAddress(startSnapshot);
+    }
+
+    /**
+     * Returns the log index and term just before the first entry to copy. Unless a start was selected, that includes the
+     * entries before the snapshot, which the operator may have kept because no archive has them.
+     */
+    LogAddress getCopyAddress() {
+        LogAddress start = getStartAddress();
+        return hasExplicitStart || log.findTerm(start.index()) != start.term()
+                ? start
+                : new LogAddress(start.generation(), log.getBaseIndex(), log.findTerm(log.getBaseIndex()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.replay;
 
 import com.lucerna.exchange.checkpoint.Checkpoint;
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.Genesis;
@@ -63,7 +64,11 @@ public interface ReplaySource extends AutoCloseable {
     Entries openEntries();
 
     /** Returns the checkpoint of {@code epoch} if the source holds its certificate. */
-    Optional<Checkpoint> findCertifiedCheckpoint(long epoch);
+    default Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
+        return findCertificate(epoch).map(CheckpointCertificate::checkpoint);
+    }
+
+    Optional<CheckpointCertificate> findCertificate(long epoch);
 
     /** Describes why the entries end before the source's last one. */
     Optional<String> findDamage();

@@ -3,17 +3,14 @@ package com.lucerna.exchange.operator.replay;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryStatus;
-import com.lucerna.exchange.volume.DirectVolume;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -23,8 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -63,66 +60,88 @@ public final class RestoreCommand extends OfflineCommand {
 
     @Override
     int runCommand(Deployment deployment, PrintWriter out) {
-        CheckpointCertificate certificate;
+        Optional<PendingRestore> pending = PendingRestore.findRestore(deployment);
+        if (isLossAccepted && pending.isPresent() && pending.get().arguments().equals(formatArguments())) {
+            out.println("Finishing the interrupted restore.");
+            out.println(pending.get().summary());
+            try (var transaction = new RestoreTransaction(deployment)) {
+                finishRestore(transaction, pending.get(), out);
+            }
+            return 0;
+        }
+        PendingRestore.checkAbsent(deployment);
+        CheckpointCertificate registered;
         try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
             RegistryComparison.presentReceipts(deployment, registry);
-            certificate = registry.findLatestCheckpoint().orElse(null);
+            registered = registry.findLatestCheckpoint().orElse(null);
         }
-        Optional<ReplaySource> archive = openArchive(
-                deployment, certificate == null ? 0 : certificate.checkpoint().epoch());
-        if (archive.isEmpty()) {
-            return restoreFiles(deployment, DataLocation.resolveSource(deployment, source), out);
+        Optional<ReplaySource> archive =
+                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
+        if (archive.isPresent()) {
+            restoreEntries(deployment, archive.get(), registered, out);
+            return 0;
         }
-        Path directory;
-        try {
-            directory = Files.createTempDirectory(deployment.directory(), "restore-");
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot write to directory=" + deployment.directory(), e);
+        DataLocation location = DataLocation.resolveSource(deployment, source);
+        Replayer.Report report = verifyHistory(deployment, location, out);
+        if (report.state().getGeneration() == location.generation()) {
+            restoreFiles(deployment, location, report, out);
+        } else {
+            // The log of a standby or a retired operator has the active cluster's entries at other indexes.
+            restoreEntries(deployment, new RecordedHistory(deployment, location, null), registered, out);
         }
-        try (ReplaySource entries = archive.get()) {
+        return 0;
+    }
+
+    private String formatArguments() {
+        return source + " --accept-loss"
+                + (operatorIds.isEmpty()
+                        ? ""
+                        : operatorIds.stream().map(String::valueOf).collect(Collectors.joining(",", " --id ", "")))
+                + (historyId == null ? "" : " --history-id " + historyId);
+    }
+
+    /** Closes {@code entries}. */
+    private void restoreEntries(
+            Deployment deployment, ReplaySource entries, @Nullable CheckpointCertificate registered, PrintWriter out) {
+        try (entries;
+                var scratch = new ScratchDirectory(deployment.directory().resolve("restore-source"))) {
             reportDamage(entries, out);
             DataLocation backup =
-                    BackupBuilder.buildBackup(entries, certificate, directory, loadLogSettings(deployment));
-            return restoreFiles(deployment, backup, out);
-        } finally {
-            IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
+                    BackupBuilder.buildBackup(entries, registered, scratch.getPath(), loadLogSettings(deployment));
+            restoreFiles(deployment, backup, verifyHistory(deployment, backup, out), out);
         }
     }
 
-    /** The restored snapshot is that of {@code registeredEpoch}, so the replay must not start after it. */
-    private Optional<ReplaySource> openArchive(Deployment deployment, long registeredEpoch) {
-        Optional<ReplaySource> newest =
-                ReplaySource.openProvidedSource(deployment, source, ReplaySource.Provider.NEWEST_EPOCH);
-        if (newest.flatMap(ReplaySource::findStartCheckpoint)
-                .filter(start -> start.epoch() > registeredEpoch)
-                .isEmpty()) {
-            return newest;
-        }
-        newest.orElseThrow().close();
-        return ReplaySource.openProvidedSource(deployment, source, null);
-    }
-
-    private int restoreFiles(Deployment deployment, DataLocation location, PrintWriter out) {
+    private void restoreFiles(Deployment deployment, DataLocation location, Replayer.Report report, PrintWriter out) {
         ClusterConfig cluster = deployment.loadCluster(location.generation());
         List<Integer> targetIds = operatorIds.isEmpty()
                 ? IntStream.range(0, cluster.operators().size()).boxed().toList()
                 : operatorIds.stream().distinct().toList();
         targetIds.forEach(cluster::getOperator);
-        Replayer.Report report = verifyHistory(deployment, location, out);
+        Path retiredMarker = deployment.getRetiredMarker(cluster.generation());
+        if (Files.exists(retiredMarker)) {
+            throw new UserInputException(source + " ends while generation=" + cluster.generation()
+                    + " is active, but that cluster is retired; use a later source, or delete " + retiredMarker
+                    + " to run it again");
+        }
         ClusterState state = report.state();
-        out.println(source + " ends at position=" + state.getPosition() + " time="
-                + Instant.ofEpochMilli(state.getTimeMs()) + " epoch=" + state.getEpoch());
-        out.println(
+        String summary = String.join(
+                "\n",
+                source + " ends at position=" + state.getPosition() + " time=" + Instant.ofEpochMilli(state.getTimeMs())
+                        + " epoch=" + state.getEpoch() + " generation=" + state.getGeneration(),
                 "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
-                        + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.");
-        out.println(
+                        + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.",
                 "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals.");
+        out.println(summary);
         if (!isLossAccepted) {
             out.println(
                     "Nothing was changed. Compare every surviving source, and repeat the command for the latest with --accept-loss.");
-            return 0;
+            return;
         }
-        cluster.operators().forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
+        deployment.listGenerations().stream()
+                .filter(generation -> generation >= cluster.generation())
+                .flatMap(generation -> deployment.loadCluster(generation).operators().stream())
+                .forEach(operator -> checkStopped(operator.host(), operator.statusPort()));
         deployment.exchange().gateways().forEach(gateway -> checkStopped(gateway.host(), gateway.statusPort()));
         // Hosts that restore the same source derive the same id.
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
@@ -133,12 +152,23 @@ public final class RestoreCommand extends OfflineCommand {
                 Instant.now().toEpochMilli(),
                 Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
                 Math.max(previous.firstKeyId(), report.maxKeyId() + 1) + SKIPPED_ID_COUNT);
-        installHistory(deployment, location, targetIds, history.historyId(), out);
-        // Last, so that an interrupted restore starts no operator and derives the same id when it is repeated.
-        history.saveHistory(deployment);
-        out.println("history_id=" + history.historyId() + "; copy " + ExchangeHistory.FILE_NAME
-                + " to every host that does not run this command.");
-        return 0;
+        try (var transaction = new RestoreTransaction(deployment)) {
+            new RestoreStager(deployment, transaction, history.historyId())
+                    .stageServers(location, targetIds, report.verifiedEpoch());
+            finishRestore(transaction, transaction.commitRestore(formatArguments(), summary, history), out);
+        }
+    }
+
+    private static void finishRestore(RestoreTransaction transaction, PendingRestore pending, PrintWriter out) {
+        transaction.finishRestore(pending);
+        pending.directories().stream()
+                .map(directory -> Path.of(directory.path()).getFileName())
+                .distinct()
+                .forEach(name -> out.println("restored " + name));
+        out.println("The previous files of each operator and gateway are in its subdirectories " + pending.archiveName()
+                + ".");
+        out.println("history_id=" + pending.history().historyId() + "; copy " + ExchangeHistory.FILE_NAME
+                + " to every host that does not run this command, and repeat 'lucerna bundle'.");
     }
 
     /** A history that ends before a registered checkpoint would hold balances that the vault may have paid out. */
@@ -167,58 +197,6 @@ public final class RestoreCommand extends OfflineCommand {
                 + "; withdrawals may have been paid against that checkpoint, so a later source is needed");
     }
 
-    private static void installHistory(
-            Deployment deployment, DataLocation location, List<Integer> targetIds, long historyId, PrintWriter out) {
-        List<DataLocation> targets = targetIds.stream()
-                .map(id -> DataLocation.locateOperator(deployment, location.generation(), id))
-                .toList();
-        String archiveName = "before-restore-" + Instant.now().toEpochMilli();
-        // A gateway's saved watermark would make it stop the cluster that no longer has what it released.
-        for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
-            archiveFiles(deployment.getDataDirectory(Deployment.getGatewayName(index)), archiveName);
-        }
-        for (DataLocation target : targets) {
-            archiveFiles(target.logDirectory(), archiveName);
-            archiveFiles(target.snapshotDirectory(), archiveName);
-        }
-        DataLocation archivedSource = targets.contains(location)
-                ? new DataLocation(
-                        location.name(),
-                        location.generation(),
-                        location.logDirectory().resolve(archiveName),
-                        location.snapshotDirectory().resolve(archiveName))
-                : location;
-        out.println("The previous files of each operator and gateway are in its subdirectories " + archiveName + ".");
-        try (var history = new RecordedHistory(deployment, archivedSource, null)) {
-            for (int index = 0; index < targets.size(); index++) {
-                DataLocation target = targets.get(index);
-                DirectoryOwner owner = DirectoryOwner.describeOperator(
-                                deployment, deployment.loadCluster(target.generation()), targetIds.get(index))
-                        .withHistoryId(historyId);
-                owner.claimDirectory(target.logDirectory());
-                owner.claimDirectory(target.snapshotDirectory());
-                HistoryCopier.copyHistory(history, target, owner.formatOwnerId(), loadLogSettings(deployment));
-                out.println("restored " + target.name());
-            }
-        }
-    }
-
-    /** Uses a subdirectory, because {@code directory} may be a mount point. */
-    private static void archiveFiles(Path directory, String archiveName) {
-        var volume = new DirectVolume(directory);
-        Runnable releaseLock = volume.acquireLock();
-        try {
-            Files.createDirectory(directory.resolve(archiveName));
-            volume.listNames().stream()
-                    .filter(name -> !name.startsWith(ReceiptFile.NAME_PREFIX))
-                    .forEach(name -> volume.rename(name, archiveName + "/" + name));
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot archive directory=" + directory, e);
-        } finally {
-            releaseLock.run();
-        }
-    }
-
     private static void checkStopped(String host, int statusPort) {
         try (var socket = new Socket()) {
             socket.connect(new InetSocketAddress(host, statusPort), PROBE_TIMEOUT_MS);
@@ -226,6 +204,6 @@ public final class RestoreCommand extends OfflineCommand {
             return;
         }
         throw new UserInputException("a server is running at " + host + ":" + statusPort
-                + "; stop every operator of the cluster and every gateway first");
+                + "; stop every operator, those of a standby cluster too, and every gateway first");
     }
 }

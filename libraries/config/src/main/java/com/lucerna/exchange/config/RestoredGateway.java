@@ -1,0 +1,33 @@
+package com.lucerna.exchange.config;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The contents of {@code restored.toml}, which {@code lucerna restore} leaves in a gateway's directory. Unlike an empty
+ * directory, it shows that the gateway has released nothing in the new history, so the gateway counts as a witness.
+ *
+ * @param generation the cluster that is active at the start of the new history
+ */
+public record RestoredGateway(int formatVersion, int generation) {
+    private static final String FILE_NAME = "restored.toml";
+
+    public RestoredGateway {
+        ConfigChecks.checkFormatVersion(formatVersion);
+        ConfigChecks.checkRange("generation", generation, 1, Integer.MAX_VALUE);
+    }
+
+    public static Optional<RestoredGateway> findMarker(Path dataDirectory) {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        return Files.exists(file) ? Optional.of(TomlFiles.read(file, RestoredGateway.class)) : Optional.empty();
+    }
+
+    public static void deleteMarker(Path dataDirectory) {
+        DurableFiles.deleteFile(dataDirectory.resolve(FILE_NAME));
+    }
+
+    public void saveMarker(Path dataDirectory) {
+        TomlFiles.write(dataDirectory.resolve(FILE_NAME), this);
+    }
+}

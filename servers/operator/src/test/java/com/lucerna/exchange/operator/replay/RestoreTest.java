@@ -1,0 +1,186 @@
+package com.lucerna.exchange.operator.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.config.PendingRestore;
+import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.operator.ownership.OperatorVolumes;
+import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreTest {
+    private static final ExchangeHistory HISTORY = new ExchangeHistory(1, 7, 1000, 10, 10);
+    private static final List<Long> POSITIONS = List.of(2L, 3L, 4L, 5L);
+
+    @TempDir
+    Path directory;
+
+    private RecordedExchange exchange;
+    private DataLocation source;
+
+    @BeforeEach
+    void createSource() throws IOException {
+        exchange = new RecordedExchange(directory);
+        source = exchange.writeOperator(1, 5, 3);
+        Files.writeString(source.logDirectory().resolve("registry-receipt.json"), "{}");
+        Path gateway = Files.createDirectories(exchange.deployment.getDataDirectory("gateway-0"));
+        Files.writeString(gateway.resolve("watermark.json"), "{}");
+    }
+
+    @Test
+    void survivesAKillOrAPowerLossAtEveryStep() throws IOException {
+        var random = new SplittableRandom(1);
+        boolean isComplete = false;
+        for (int stepCount = 0; !isComplete; stepCount++) {
+            for (boolean isPowerLost : List.of(false, true)) {
+                Path runDirectory = directory.resolve("run");
+                var fileSystem = new CrashingFileSystem(runDirectory.resolve("trash"));
+                Deployment deployment = copyDeployment(runDirectory.resolve("exchange"));
+                var crashing = new Deployment(fileSystem.wrapPath(deployment.directory()), deployment.exchange());
+                isComplete = fileSystem.runProcess(stepCount, () -> restoreOperators(crashing));
+                if (isPowerLost) {
+                    fileSystem.losePower();
+                }
+                if (!isComplete) {
+                    assertWholeOrRefused(deployment);
+                    boolean isRepeated = fileSystem.runProcess(random.nextInt(40), () -> restoreOperators(crashing));
+                    fileSystem.losePower();
+                    assertWholeOrRefused(deployment);
+                    if (!isRepeated) {
+                        fileSystem.runProcess(Long.MAX_VALUE, () -> restoreOperators(crashing));
+                        fileSystem.losePower();
+                    }
+                }
+                assertRestored(deployment);
+                Directories.deleteTree(runDirectory);
+            }
+        }
+    }
+
+    @Test
+    void keepsTheLogBeforeTheSnapshot() {
+        restoreOperators(exchange.deployment);
+        assertThat(RecordedExchange.listPositions(source)).isEqualTo(POSITIONS);
+    }
+
+    @Test
+    void dropsTheCertificateOfAnEpochThatTheSourceDoesNotEnd() {
+        source.openSnapshotFiles().writeCertificate(exchange.certifyEpoch(6));
+        restoreOperators(exchange.deployment);
+        assertThat(source.openSnapshotFiles().listEpochs(SnapshotFiles.CERTIFICATE))
+                .containsExactly(3L);
+    }
+
+    @Test
+    void startsFromTheSnapshotOfTheSourceIfTheRegistryIsBehindIt() {
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(1), directory.resolve("backup"));
+            assertThat(backup.openSnapshotFiles().listEpochs(SnapshotFiles.MANIFEST))
+                    .containsExactly(3L);
+            assertThat(RecordedExchange.listPositions(backup)).containsExactly(4L, 5L);
+        }
+    }
+
+    @Test
+    void refusesASourceWhoseRestoreWroteNoHistoryFile() throws IOException {
+        restoreOperators(exchange.deployment);
+        Files.delete(exchange.deployment.directory().resolve(ExchangeHistory.FILE_NAME));
+        assertThatThrownBy(() -> DataLocation.resolveSource(exchange.deployment, source.name()))
+                .hasMessageContaining("partial copy");
+    }
+
+    @Test
+    void keepsAGatewayThatAlreadyHasTheNewHistory() throws IOException {
+        restoreOperators(exchange.deployment);
+        Path watermark = exchange.deployment.getDataDirectory("gateway-0").resolve("watermark.json");
+        Files.writeString(watermark, "{}");
+        restoreOperators(exchange.deployment);
+        assertThat(watermark).exists();
+    }
+
+    /** Makes the changes of {@code lucerna restore operator-1-0 --accept-loss --id 0 --history-id 7}. */
+    private static void restoreOperators(Deployment deployment) {
+        try (var transaction = new RestoreTransaction(deployment)) {
+            transaction.finishRestore(PendingRestore.findRestore(deployment).orElseGet(() -> {
+                new RestoreStager(deployment, transaction, HISTORY.historyId())
+                        .stageServers(DataLocation.resolveSource(deployment, "operator-1-0"), List.of(0), 3);
+                return transaction.commitRestore("operator-1-0", "first\n\"second\" \\", HISTORY);
+            }));
+        }
+    }
+
+    private static void assertWholeOrRefused(Deployment deployment) {
+        if (PendingRestore.findRestore(deployment).isPresent()) {
+            assertThatThrownBy(() -> DataLocation.resolveSource(deployment, "operator-1-0"))
+                    .hasMessageContaining("has not finished");
+            assertThatThrownBy(() -> OperatorVolumes.claimVolumes(deployment, 1, 0))
+                    .hasMessageContaining("has not finished");
+        } else if (ExchangeHistory.loadHistory(deployment).equals(HISTORY)) {
+            assertRestored(deployment);
+        } else {
+            assertWholeSource(deployment, DataLocation.resolveSource(deployment, "operator-1-0"));
+            assertThat(deployment.getDataDirectory("gateway-0").resolve("watermark.json"))
+                    .exists();
+        }
+    }
+
+    private static void assertRestored(Deployment deployment) {
+        assertThat(ExchangeHistory.loadHistory(deployment)).isEqualTo(HISTORY);
+        DataLocation operator = DataLocation.resolveSource(deployment, "operator-1-0");
+        assertWholeSource(deployment, operator);
+        for (Path owned : List.of(operator.logDirectory(), operator.snapshotDirectory())) {
+            assertThat(DirectoryOwner.findOwner(owned).map(DirectoryOwner::historyId))
+                    .hasValue(HISTORY.historyId());
+        }
+        Path gateway = deployment.getDataDirectory("gateway-0");
+        assertThat(gateway.resolve("watermark.json")).doesNotExist();
+        assertThat(RestoredGateway.findMarker(gateway)).hasValue(new RestoredGateway(1, 1));
+
+        Path logDirectory = deployment.getDataDirectory("operator-1-0");
+        assertThat(logDirectory.resolve("registry-receipt.json")).exists();
+        Path archiveName = Directories.listChildren(logDirectory).stream()
+                .map(Path::getFileName)
+                .filter(name -> name.toString().startsWith("before-restore-"))
+                .findFirst()
+                .orElseThrow();
+        assertWholeSource(
+                deployment,
+                new DataLocation(
+                        "replaced",
+                        1,
+                        logDirectory.resolve(archiveName),
+                        deployment.getSnapshotDirectory("operator-1-0").resolve(archiveName)));
+    }
+
+    private static void assertWholeSource(Deployment deployment, DataLocation location) {
+        assertThat(RecordedExchange.listPositions(location)).isEqualTo(POSITIONS);
+        assertThat(location.snapshotDirectory().resolve("epoch-0000000003.chunks"))
+                .isNotEmptyFile();
+        try (var history = new RecordedHistory(deployment, location, null)) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(3L);
+        }
+    }
+
+    private Deployment copyDeployment(Path target) throws IOException {
+        Path original = exchange.deployment.directory();
+        try (Stream<Path> paths = Files.walk(original)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(original.relativize(path)));
+            }
+        }
+        return new Deployment(target, exchange.deployment.exchange());
+    }
+}
