@@ -141,8 +141,8 @@
        Otherwise nothing changes. -->
   <sbe:message name="Rebalance" id="165" sinceVersion="2">
   </sbe:message>
-  <!-- This session has unanswered requests, and the gateway has heard no operator for 300 ms. The client may try another
-       gateway, as after Draining. Otherwise nothing changes. -->
+  <!-- This session has unanswered requests, and the gateway has heard no operator for 300 ms, or one of its feeds has
+       stalled for 2 s. The client may try another gateway, as after Draining. Otherwise nothing changes. -->
   <sbe:message name="CutOff" id="166" sinceVersion="2">
   </sbe:message>
 </sbe:messageSchema>

@@ -81,6 +81,10 @@ final class ClientTable {
         return clients.size();
     }
 
+    List<ClientConnection> copyConnections() {
+        return List.copyOf(clients);
+    }
+
     int getSessionCount() {
         return clientsBySessionId.size();
     }

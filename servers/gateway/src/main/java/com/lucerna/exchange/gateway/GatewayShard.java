@@ -55,6 +55,7 @@ public final class GatewayShard implements Agent {
     private final OutcomeTracker outcomes;
     private final ReadService reads;
     private final SessionBalancer balancer;
+    private final FeedStallMonitor stallMonitor;
 
     private long nextTickNs;
     private long lastConnectedNs;
@@ -84,6 +85,7 @@ public final class GatewayShard implements Agent {
         sessions = new SessionService(gateway, parts, random, this::releaseConnection);
         balancer = new SessionBalancer(output, nextTickNs);
         var intake = new RequestIntake(parts, balancer);
+        stallMonitor = new FeedStallMonitor(parts, feeds);
         outcomes = new OutcomeTracker(parts, settings);
         reads = new ReadService(parts, feeds.getOperatorFeeds(), gateway.getArchives(), network);
         var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clients, clock);
@@ -163,6 +165,7 @@ public final class GatewayShard implements Agent {
         sessions.pollTimers(nowNs);
         reads.pollTimers(nowNs);
         feeds.pollTimers(nowNs, clients.isDraining());
+        stallMonitor.pollTimers(nowNs);
         clients.pollTimers(nowNs);
         throttle.pollTimers(nowNs);
         ClusterLoad load = feeds.getOperatorFeeds().getClusterLoad();
@@ -271,6 +274,9 @@ public final class GatewayShard implements Agent {
 
         @Override
         public void onQueryReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
+            if (feeds.getPublicFeeds().onLeaderReply(queryId, buffer, offset, length)) {
+                return;
+            }
             if (InputSender.ownsQuery(queryId)) {
                 sender.onBarrierReply(queryId, position, length > 0, clock.nanoTime());
             } else {

@@ -24,8 +24,8 @@ final class SubscriptionService {
     private final ClientTable clients;
     private final NanoClock clock;
 
-    /** A subscription, and what it holds of a budget of its account. */
-    record Entry(Subscription subscription, SubscriptionBudget budget, int cost) {}
+    /** A subscription, its source, and what it holds of a budget of its account. */
+    record Entry(Subscription subscription, Feeds source, SubscriptionBudget budget, int cost) {}
 
     SubscriptionService(Feeds feeds, Feeds publicFeeds, ClientTable clients, NanoClock clock) {
         this.clients = clients;
@@ -61,7 +61,9 @@ final class SubscriptionService {
             case FILLS -> publicFeeds.subscribeToFills(clients.getPrivateFeedSink(client), fromSequence);
             default -> publicFeeds.subscribeToDepth(client, marketId, request.levelCount(), request.intervalMs());
         };
-        client.subscriptions.put(getKey(feed, marketId), new Entry(subscription, budget, cost));
+        client.subscriptions.put(
+                getKey(feed, marketId),
+                new Entry(subscription, feed == FeedKind.ACCOUNT ? feeds : publicFeeds, budget, cost));
     }
 
     private static int computeLevelsPerSecond(SubscribeDecoder request) {

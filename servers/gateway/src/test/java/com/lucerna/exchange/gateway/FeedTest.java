@@ -144,6 +144,8 @@ class FeedTest {
         client.subscribe(FeedKind.FILLS, 0);
         client.subscribeToDepth(TestFeedPort.MARKET_ID + 1, 1, 100);
         fixture.advance(10);
+        fixture.leader.answerQueries();
+        fixture.advance(3);
         assertThat(client.takeReceived())
                 .containsExactly("ACCOUNT REJECTED 0", "FILLS REJECTED 0", "DEPTH ACTIVE 0", "DEPTH REJECTED 0");
     }

@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class RelayTest {
@@ -75,6 +76,8 @@ class RelayTest {
         advance(200);
         shallow.subscribeToDepth(TestFeedPort.MARKET_ID + 1, 1, 100);
         advance(100);
+        second.leader.answerQueries();
+        advance(10);
         assertThat(deep.takeReceived()).containsExactly("DEPTH ACTIVE 0", "depth 0 bids 99 98 asks 101 102");
         assertThat(shallow.takeReceived())
                 .containsExactly("DEPTH ACTIVE 0", "depth 0 bids 99 asks 101", "DEPTH ACTIVE 0", "DEPTH REJECTED 0");
@@ -100,6 +103,59 @@ class RelayTest {
         publishThrough(3);
         advance(400);
         assertThat(observer.takeReceived()).containsExactly("event 3", "FILLS ACTIVE 4");
+    }
+
+    private TestClient subscribeToFills(ShardFixture fixture, long fromPosition) {
+        var observer = new TestClient(fixture);
+        observer.send(observer.encodeLogin(ApiKey.derive(ShardFixture.MASTER_SECRET, Limits.OBSERVER_KEY_ID)));
+        observer.subscribe(FeedKind.FILLS, fromPosition);
+        advance(50);
+        return observer;
+    }
+
+    private void configureFeedPorts(Consumer<TestFeedPort> setter) {
+        List.of(relay, first, second)
+                .forEach(fixture -> fixture.operators.forEach(operator -> setter.accept(operator.feedPort)));
+    }
+
+    @Test
+    void reportsAFillsGapOnlyToTheSubscriberThatLacksFills() {
+        configureFeedPorts(port -> port.isFills = true);
+        advance(200);
+        List<TestClient> liveClients = List.of(subscribeToFills(relay, 0), subscribeToFills(first, 0));
+        publishThrough(9);
+        advance(20);
+        liveClients.forEach(TestClient::takeReceived);
+        configureFeedPorts(port -> port.oldestSequence = 5);
+
+        TestClient expired = subscribeToFills(second, 1);
+        TestClient resumed = subscribeToFills(second, 8);
+        publishThrough(10);
+        advance(20);
+
+        assertThat(liveClients)
+                .allSatisfy(client -> assertThat(client.takeReceived()).containsExactly("event 10", "FILLS ACTIVE 11"));
+        assertThat(expired.takeReceived()).containsOnlyOnce("FILLS GAP 10").endsWith("event 10", "FILLS ACTIVE 11");
+        assertThat(resumed.takeReceived())
+                .containsSubsequence("event 8", "event 9", "event 10")
+                .noneMatch(frame -> frame.contains("GAP"));
+        assertThat(countSubscriptions(relay)).isOne();
+    }
+
+    @Test
+    void resumesAQuietMarketWithoutAGapWhenItsRelayIsLost() {
+        publishThrough(3);
+        configureFeedPorts(port -> port.snapshotSequence = 3);
+        advance(200);
+        TestClient client = first.logIn(1, 0);
+        client.subscribe(FeedKind.MARKET, 0);
+        advance(20);
+
+        isRelayFrozen = true;
+        publishThrough(5);
+        advance(400);
+
+        assertThat(client.takeReceived()).containsExactly("MARKET ACTIVE 4", "event 4", "event 5");
     }
 
     @Test

@@ -38,6 +38,9 @@ final class TestFeedPort {
 
     long lastSequence;
     long oldestSequence = 1;
+    /** The last event that the loaded snapshot covers. Until a later one, the port holds no record of the stream. */
+    long snapshotSequence = -1;
+
     long term = 1;
     /** Whether the events are fills instead. */
     boolean isFills;
@@ -105,17 +108,28 @@ final class TestFeedPort {
                 boolean hasGap = fromSequence != 0 && fromSequence < oldestSequence;
                 long next = fromSequence == 0 || hasGap ? lastSequence + 1 : Math.min(fromSequence, lastSequence + 1);
                 nextSequences.put(link, next);
+                if (lastSequence == snapshotSequence) {
+                    link.deliver(encodeStartWithoutRecords(fromSequence));
+                    return;
+                }
                 link.deliver(encode(
                         new StreamStartEncoder(),
                         start -> start.stream(isFills ? StreamKind.FILLS : streamKind)
                                 .key(MARKET_ID)
                                 .nextSequence(isFills ? 0 : next)
-                                .hasGap(hasGap ? Flag.YES : Flag.NO)));
+                                .hasGap(hasGap ? Flag.YES : Flag.NO)
+                                .position(next - 1)));
             }
             case StreamUnsubscribeDecoder.TEMPLATE_ID -> nextSequences.put(link, 0L);
             case LinkQueryDecoder.TEMPLATE_ID -> answerDepthQuery(link, wrapDecoder(new LinkQueryDecoder(), frame, 0));
             default -> assertThat(Messages.getTemplateId(frame, 0)).isEqualTo(ShardHelloDecoder.TEMPLATE_ID);
         }
+    }
+
+    private static byte[] encodeStartWithoutRecords(long fromSequence) {
+        return encode(
+                new StreamStartEncoder(),
+                start -> start.stream(StreamKind.MARKET).key(MARKET_ID).hasGap(fromSequence == 0 ? Flag.NO : Flag.YES));
     }
 
     private void answerDepthQuery(MemoryLink link, LinkQueryDecoder linkQuery) {
@@ -148,7 +162,7 @@ final class TestFeedPort {
                     encode(new BookEventEncoder(), event -> event.sequence(sequence)));
             link.deliver(encode(
                     new StreamRecordsEncoder(),
-                    records -> records.position(sequence)
+                    records -> records.position(sequence == lastSequence ? sequence : 0)
                             .generation(1)
                             .term(term)
                             .logIndex(sequence)

@@ -3,6 +3,8 @@ package com.lucerna.exchange.gateway.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lucerna.exchange.gateway.cluster.ClusterLinks;
+import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -39,11 +41,16 @@ final class DepthFeed {
         final Market market;
         final int levelCount;
         final long intervalNs;
+        /** The number of queries that were sent before the subscription. */
+        final long earlierQueryCount = queryCount;
+
+        final long subscribeTimeNs;
         long sentSequence = -1;
         long dueNs;
 
-        Subscriber(FeedSink sink, Market market, int levelCount, long intervalNs) {
+        Subscriber(FeedSink sink, Market market, int levelCount, long intervalNs, long nowNs) {
             super(sink);
+            subscribeTimeNs = nowNs;
             this.market = market;
             this.levelCount = levelCount;
             this.intervalNs = intervalNs;
@@ -86,6 +93,10 @@ final class DepthFeed {
         final NavigableMap<Long, Integer> countsByQueryIntervalNs = new TreeMap<>();
         final NavigableMap<Integer, Integer> countsByLevelCount = new TreeMap<>();
         boolean hasNewDemand;
+        boolean hasNewSubscribers;
+        /** The time of the latest query that {@link #snapshot} covers. */
+        long snapshotTimeNs;
+
         long queryIntervalNs;
         int queryLevelCount;
         long queryId;
@@ -100,6 +111,7 @@ final class DepthFeed {
     }
 
     private final FeedChannel channel;
+    private final ClusterLinks cluster;
     private final RandomGenerator random;
     private final Int2ObjectHashMap<Market> marketsByKey = new Int2ObjectHashMap<>();
 
@@ -110,7 +122,8 @@ final class DepthFeed {
     private int subscriberCount;
     private long queryCount;
 
-    DepthFeed(FeedChannel channel, RandomGenerator random) {
+    DepthFeed(FeedChannel channel, ClusterLinks cluster, RandomGenerator random) {
+        this.cluster = cluster;
         this.channel = channel;
         this.random = random;
     }
@@ -120,16 +133,20 @@ final class DepthFeed {
         return first + second == 0 ? null : first + second;
     }
 
-    /** The ids of this feed's queries are negative, with the key of the market and tier in their low bits. */
+    /** The ids of this feed's queries are the lowest negative ones, with the key of the market and tier in their low bits. */
     static boolean ownsQuery(long queryId) {
-        return queryId < 0;
+        return queryId < Long.MIN_VALUE / 2;
     }
 
     Subscription subscribe(FeedSink sink, int marketId, int levelCount, int intervalMs, long nowNs) {
         Market market = marketsByKey.computeIfAbsent(
                 DepthTier.computeKey(marketId, levelCount), (int key) -> new Market(key, marketId, nowNs));
         var subscriber = new Subscriber(
-                sink, market, levelCount, MILLISECONDS.toNanos(DepthTier.limitIntervalMs(levelCount, intervalMs)));
+                sink,
+                market,
+                levelCount,
+                MILLISECONDS.toNanos(DepthTier.limitIntervalMs(levelCount, intervalMs)),
+                nowNs);
         market.subscribers.add(subscriber);
         subscriber.countDemand(1);
         subscriberCount++;
@@ -137,6 +154,7 @@ final class DepthFeed {
         sink.sendSubscriptionReply(FeedKind.DEPTH, marketId, SubscriptionStatus.ACTIVE, 0);
         if (!sendSnapshot(subscriber) || subscriber.getQueryIntervalNs() < market.queryIntervalNs) {
             market.hasNewDemand = true;
+            market.hasNewSubscribers = true;
         }
         return subscriber;
     }
@@ -164,11 +182,15 @@ final class DepthFeed {
         market.queryLevelCount = market.countsByLevelCount.lastKey();
         market.queryTimeNs = nowNs;
         market.nextQueryNs = nowNs + QUERY_TIMEOUT_NS;
-        market.queryId = Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
+        market.queryId = createQueryId(market);
         channel.sendQuery(
                 market.queryId,
                 Limits.CONFLATED_DEPTH_ACCOUNT_ID,
                 encodeQuery(market.marketId, market.queryLevelCount));
+    }
+
+    private long createQueryId(Market market) {
+        return Long.MIN_VALUE | ++queryCount << KEY_BITS | market.key;
     }
 
     static byte[] encodeQuery(int marketId, int levelCount) {
@@ -179,41 +201,80 @@ final class DepthFeed {
         return query;
     }
 
-    void onReply(long queryId, DirectBuffer buffer, int offset, int length) {
+    /** Ends the pending query with {@code queryId} and returns its market, or returns null if it is not pending. */
+    private @Nullable Market completeQuery(long queryId) {
         Market market = marketsByKey.get((int) (queryId & ((1 << KEY_BITS) - 1)));
         if (market == null || market.queryId != queryId) {
-            return;
+            return null;
         }
         market.queryId = 0;
+        return market;
+    }
+
+    void onReply(long queryId, DirectBuffer buffer, int offset, int length) {
+        Market market = completeQuery(queryId);
+        if (market == null) {
+            return;
+        }
         if (length == 0) {
             market.nextQueryNs = market.queryTimeNs + RETRY_DELAY_NS;
         } else if (Messages.getTemplateId(buffer, offset) != DepthReplyDecoder.TEMPLATE_ID) {
-            rejectSubscribers(market);
+            sendLeaderQuery(market);
         } else {
             boolean isDeeper = market.queryLevelCount > market.snapshot.getRequestedLevelCount();
             // A random first interval spreads the queries of markets that were subscribed together.
             market.nextQueryNs =
                     market.queryTimeNs + (isDeeper ? random.nextLong(market.queryIntervalNs) : market.queryIntervalNs);
             market.snapshot.update(buffer, offset, length, market.queryLevelCount);
-            if (isDeeper) {
+            market.snapshotTimeNs = market.queryTimeNs;
+            if (market.hasNewSubscribers) {
                 sendFirstSnapshots(market);
             }
         }
     }
 
     private void sendFirstSnapshots(Market market) {
+        market.hasNewSubscribers = false;
         for (int index = 0; index < market.subscribers.getSize(); index++) {
-            if (market.subscribers.get(index).sentSequence < 0) {
-                sendSnapshot(market.subscribers.get(index));
+            Subscriber subscriber = market.subscribers.get(index);
+            if (subscriber.sentSequence < 0 && !sendSnapshot(subscriber)) {
+                market.hasNewSubscribers = true;
             }
         }
     }
 
-    private static void rejectSubscribers(Market market) {
-        while (market.subscribers.getSize() > 0) {
-            Subscriber subscriber = market.subscribers.get(0);
-            subscriber.sink.sendSubscriptionReply(FeedKind.DEPTH, market.marketId, SubscriptionStatus.REJECTED, 0);
-            subscriber.cancel();
+    /** The source may lag behind the market's listing, so only a linearizable query shows that the market is unknown. */
+    private void sendLeaderQuery(Market market) {
+        OperatorLink leader = cluster.findLeader();
+        if (leader != null) {
+            market.queryId = createQueryId(market);
+            leader.sendQuery(
+                    market.queryId,
+                    Limits.CONFLATED_DEPTH_ACCOUNT_ID,
+                    encodeQuery(market.marketId, /* levelCount= */ 1));
+            leader.flush();
+        }
+    }
+
+    void onLeaderReply(long queryId, DirectBuffer buffer, int offset, int length) {
+        Market market = completeQuery(queryId);
+        if (market == null) {
+            return;
+        }
+        market.nextQueryNs = market.queryTimeNs + RETRY_DELAY_NS;
+        if (length > 0 && Messages.getTemplateId(buffer, offset) != DepthReplyDecoder.TEMPLATE_ID) {
+            rejectSubscribers(market, (queryId - Long.MIN_VALUE) >> KEY_BITS);
+        }
+    }
+
+    /** Keeps the subscriptions made after the query with {@code queryNumber}, because a listing may precede them. */
+    private static void rejectSubscribers(Market market, long queryNumber) {
+        for (int index = market.subscribers.getSize() - 1; index >= 0; index--) {
+            Subscriber subscriber = market.subscribers.get(index);
+            if (subscriber.earlierQueryCount < queryNumber) {
+                subscriber.sink.sendSubscriptionReply(FeedKind.DEPTH, market.marketId, SubscriptionStatus.REJECTED, 0);
+                subscriber.cancel();
+            }
         }
     }
 
@@ -246,6 +307,7 @@ final class DepthFeed {
         DepthSnapshot snapshot = subscriber.market.snapshot;
         if (snapshot.getSequence() <= subscriber.sentSequence
                 || snapshot.getRequestedLevelCount() < subscriber.levelCount
+                || subscriber.subscribeTimeNs - subscriber.market.snapshotTimeNs > subscriber.getQueryIntervalNs()
                 || isBehind(subscriber.sink)) {
             return false;
         }

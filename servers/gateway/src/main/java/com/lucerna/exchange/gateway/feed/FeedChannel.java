@@ -25,6 +25,10 @@ final class FeedChannel {
         return source.equals(link);
     }
 
+    boolean isConnectedToRelay() {
+        return link != null && Feeds.isRelay(link.getIdentity());
+    }
+
     boolean isResponsive(long nowNs) {
         return link != null && link.isResponsive(nowNs);
     }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
 import com.lucerna.exchange.transport.PeerIdentity;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -47,9 +48,11 @@ public final class Feeds {
     private final FeedChannel liveChannel = new FeedChannel();
     private final FeedChannel bulkChannel = new FeedChannel();
     private final Long2ObjectHashMap<SequencedStream> streams = new Long2ObjectHashMap<>();
-    private final FillStream fills = new FillStream(liveChannel);
+    private final FillStream fills = new FillStream(liveChannel, bulkChannel);
+    private final ArrayDeque<Runnable> sequenceQueryRetries = new ArrayDeque<>();
     private final BlockPublisher publisher = new BlockPublisher();
     private final DepthFeed depth;
+    private final StallTimer stallTimer;
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
     private final StreamStartDecoder startDecoder = new StreamStartDecoder();
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
@@ -74,7 +77,8 @@ public final class Feeds {
         this.cluster = cluster;
         this.queryListener = queryListener;
         nextSelectionNs = context.clock().nanoTime();
-        depth = new DepthFeed(bulkChannel, random);
+        depth = new DepthFeed(bulkChannel, cluster, random);
+        stallTimer = new StallTimer(cluster, nextSelectionNs);
     }
 
     /** Subscribes to a market or account stream from {@code fromSequence}, or from its next event if that is 0. */
@@ -101,6 +105,19 @@ public final class Feeds {
     /** Sends a query that reads some verified position. {@code queryId} must be positive. */
     public void sendQuery(long queryId, int accountId, byte[] query) {
         bulkChannel.sendQuery(queryId, accountId, query);
+    }
+
+    /** Handles the leader's reply to a query, and returns false if these feeds did not send that query. */
+    public boolean onLeaderReply(long queryId, DirectBuffer buffer, int offset, int length) {
+        if (DepthFeed.ownsQuery(queryId)) {
+            depth.onLeaderReply(queryId, buffer, offset, length);
+        }
+        return DepthFeed.ownsQuery(queryId);
+    }
+
+    /** Returns the time since the last evidence that these feeds deliver the cluster's events. */
+    public long getStallDurationNs() {
+        return stallTimer.getDurationNs();
     }
 
     public ClusterLoad getClusterLoad() {
@@ -140,8 +157,12 @@ public final class Feeds {
         updateSource(nowNs);
         liveChannel.pollTimers(nowNs);
         bulkChannel.pollTimers(nowNs);
+        stallTimer.addSample(isWorking(nowNs), getSourcePosition(), nowNs);
         depth.sendDueQueries(nowNs);
         fills.reportProgress();
+        while (!sequenceQueryRetries.isEmpty()) {
+            sequenceQueryRetries.removeFirst().run();
+        }
     }
 
     /** Leaves the present source only once the links to the next are open, so that no handshake delays an event. */
@@ -184,11 +205,11 @@ public final class Feeds {
                 isRelay(target.identity()) ? relayContext : context, target.address(), target.identity(), handler);
     }
 
-    private static boolean isRelay(PeerIdentity identity) {
+    static boolean isRelay(PeerIdentity identity) {
         return identity.role() == PeerIdentity.Role.GATEWAY;
     }
 
-    private static long getStreamId(int kind, int key) {
+    static long getStreamId(int kind, int key) {
         return (long) kind << Integer.SIZE | Integer.toUnsignedLong(key);
     }
 
@@ -207,7 +228,7 @@ public final class Feeds {
             int messageOffset = offset + OutputRecord.HEADER_BYTES;
             int messageLength = OutputRecord.getMessageLength(buffer, offset);
             if (route == StreamKind.FILLS.value()) {
-                fills.onEvent(buffer, messageOffset, messageLength);
+                fills.onEvent(channel, buffer, messageOffset, messageLength);
             } else {
                 SequencedStream stream = streams.get(getStreamId(route, OutputRecord.getKey(buffer, offset)));
                 if (stream != null) {
@@ -219,15 +240,15 @@ public final class Feeds {
         }
         // A relay's position covers only the fills.
         channel.advancePosition(isRelay(link.getIdentity()) ? 0 : records.position());
-        if (channel.equals(liveChannel)) {
-            fills.onPosition(records.position());
-        }
+        fills.onPosition(channel, records.position());
     }
 
     private void onStart(FeedChannel channel, StreamStartDecoder start) {
         boolean hasGap = start.hasGap() == Flag.YES;
         if (start.stream() == StreamKind.FILLS) {
-            fills.onStart(start.nextSequence(), hasGap);
+            // A relay names the first position, and an operator the one before it.
+            boolean hasPosition = !channel.isConnectedToRelay() && start.position() != 0;
+            fills.onStart(channel, hasPosition ? start.position() + 1 : start.nextSequence(), hasGap);
             return;
         }
         SequencedStream stream = streams.get(getStreamId(start.streamRaw(), start.key()));
@@ -236,13 +257,27 @@ public final class Feeds {
         }
     }
 
-    private void onReply(LinkReplyDecoder reply) {
+    private void onReply(FeedChannel channel, LinkReplyDecoder reply) {
         int offset = reply.limit() + LinkReplyDecoder.replyHeaderLength();
         int length = cluster.releaseReply(reply);
         if (DepthFeed.ownsQuery(reply.readId())) {
             depth.onReply(reply.readId(), reply.buffer(), offset, length);
+        } else if (SequenceQuery.ownsQuery(reply.readId())) {
+            onSequenceReply(channel, reply.readId(), reply.buffer(), offset, length);
         } else {
             queryListener.onFeedReply(reply.readId(), reply.position(), reply.buffer(), offset, length);
+        }
+    }
+
+    private void onSequenceReply(FeedChannel channel, long queryId, DirectBuffer buffer, int offset, int length) {
+        SequencedStream stream = streams.get(SequenceQuery.getStreamId(queryId));
+        if (stream == null) {
+            return;
+        }
+        if (length == 0) {
+            sequenceQueryRetries.add(() -> stream.sendSequenceQuery(channel));
+        } else {
+            stream.onNextSequence(channel, SequenceQuery.decodeNextSequence(buffer, offset));
         }
     }
 
@@ -263,9 +298,8 @@ public final class Feeds {
             }
 
             streams.values().forEach(stream -> stream.onChannelOpen(channel));
-            if (channel.equals(liveChannel)) {
-                fills.request();
-            } else {
+            fills.onChannelOpen(channel);
+            if (channel.equals(bulkChannel)) {
                 depth.onChannelOpen(context.clock().nanoTime());
                 queryListener.onFeedLinkOpen();
             }
@@ -285,7 +319,7 @@ public final class Feeds {
                     clusterLoad = new ClusterLoad(load.requestsPerSecond(), load.shardCount());
                 }
                 case StreamStartDecoder.TEMPLATE_ID -> onStart(channel, wrapDecoder(startDecoder, buffer, offset));
-                case LinkReplyDecoder.TEMPLATE_ID -> onReply(wrapDecoder(replyDecoder, buffer, offset));
+                case LinkReplyDecoder.TEMPLATE_ID -> onReply(channel, wrapDecoder(replyDecoder, buffer, offset));
                 default -> {
                     // A status only shows that the link is alive.
                 }
@@ -301,9 +335,7 @@ public final class Feeds {
             for (SequencedStream stream : new ArrayList<>(streams.values())) {
                 stream.onChannelClose(channel);
             }
-            if (channel.equals(liveChannel)) {
-                fills.onChannelClose();
-            }
+            fills.onChannelClose(channel);
             channel.resetPosition();
         }
     }

@@ -7,102 +7,197 @@ import org.agrona.DirectBuffer;
 
 /**
  * Every account's fills, for administrators. It resumes by input position, so delivery is at least once; the account
- * and sequence number of a fill identify a repeat.
+ * and sequence number of a fill identify a repeat. Each subscriber has its own position. One that resumes is served
+ * over the replay channel until it has caught up, so neither its replay nor its gap reaches the live subscribers.
  */
 final class FillStream {
-    private final class Subscriber extends Subscription {
+    private static final long UNKNOWN = 0;
+
+    private static final class Subscriber extends Subscription {
+        Upstream upstream;
+
+        /** The first input position whose fills it may lack. */
+        long nextPosition;
+
+        long reportedPosition;
         boolean isAnnounced;
 
-        Subscriber(FeedSink sink) {
+        /** Whether the records of {@link #upstream} continue from {@link #nextPosition}. */
+        boolean isServed;
+
+        Subscriber(FeedSink sink, Upstream upstream, long nextPosition) {
             super(sink);
+            this.upstream = upstream;
+            this.nextPosition = nextPosition;
+        }
+
+        void announce(SubscriptionStatus status, long position) {
+            nextPosition = position;
+            reportedPosition = position;
+            isAnnounced = true;
+            sink.sendSubscriptionReply(FeedKind.FILLS, 0, status, position);
+        }
+
+        void handleStart(long requestedPosition, long startPosition, boolean hasGap) {
+            if (nextPosition == UNKNOWN) {
+                // Without a position, nothing shows that the new subscription continues the previous one.
+                isServed = true;
+                announce(isAnnounced ? SubscriptionStatus.GAP : SubscriptionStatus.ACTIVE, startPosition);
+            } else if (hasGap) {
+                // The fills from a later position may be available, so that one is requested next.
+                isServed = nextPosition <= requestedPosition;
+                if (isServed) {
+                    announce(SubscriptionStatus.GAP, startPosition);
+                }
+            } else {
+                isServed = requestedPosition != UNKNOWN && nextPosition >= requestedPosition;
+                if (isServed && !isAnnounced) {
+                    announce(
+                            SubscriptionStatus.ACTIVE,
+                            startPosition == UNKNOWN ? nextPosition : Math.min(nextPosition, startPosition));
+                }
+            }
         }
 
         @Override
         void remove() {
-            subscribers.remove(this);
-            if (subscribers.getSize() == 0) {
-                resumePosition = 0;
+            upstream.subscribers.remove(this);
+            upstream.unsubscribeIfUnused();
+        }
+    }
+
+    /** The subscription on one channel. At most one request is in flight. */
+    private static final class Upstream {
+        final FeedChannel channel;
+        final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+        boolean isStartPending;
+        long requestedPosition;
+
+        Upstream(FeedChannel channel) {
+            this.channel = channel;
+        }
+
+        /** Restarts the subscription from the lowest position of its subscribers if one of them is not served. */
+        void requestIfNeeded() {
+            if (isStartPending) {
+                return;
+            }
+            boolean isNeeded = false;
+            long minPosition = UNKNOWN;
+            for (int index = 0; index < subscribers.getSize(); index++) {
+                Subscriber subscriber = subscribers.get(index);
+                isNeeded |= !subscriber.isServed;
+                if (subscriber.nextPosition != UNKNOWN
+                        && (minPosition == UNKNOWN || subscriber.nextPosition < minPosition)) {
+                    minPosition = subscriber.nextPosition;
+                }
+            }
+            if (isNeeded) {
+                requestedPosition = minPosition;
+                isStartPending = channel.subscribe(StreamKind.FILLS, 0, minPosition, 0);
+            }
+        }
+
+        /** A pending start must remain valid for a subscriber that is added before it arrives. */
+        void unsubscribeIfUnused() {
+            if (subscribers.getSize() == 0 && !isStartPending) {
                 channel.unsubscribe(StreamKind.FILLS, 0);
             }
         }
     }
 
-    private final FeedChannel channel;
-    private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
+    private final Upstream live;
+    private final Upstream replay;
     private final EventBlock block = new EventBlock();
-    private int pendingStartCount;
 
-    /** The first input position that some subscriber may still lack, or 0. */
-    private long resumePosition;
-
-    private long reportedPosition;
-
-    FillStream(FeedChannel channel) {
-        this.channel = channel;
+    FillStream(FeedChannel liveChannel, FeedChannel replayChannel) {
+        live = new Upstream(liveChannel);
+        replay = new Upstream(replayChannel);
     }
 
     Subscription subscribe(FeedSink sink, long fromPosition) {
-        var subscriber = new Subscriber(sink);
-        subscribers.add(subscriber);
-        if (fromPosition != 0 && (resumePosition == 0 || fromPosition < resumePosition)) {
-            resumePosition = fromPosition;
-        }
-        request();
+        var subscriber = new Subscriber(sink, fromPosition == UNKNOWN ? live : replay, fromPosition);
+        subscriber.upstream.subscribers.add(subscriber);
+        subscriber.upstream.requestIfNeeded();
         return subscriber;
     }
 
-    void request() {
-        if (subscribers.getSize() > 0 && channel.subscribe(StreamKind.FILLS, 0, resumePosition, 0)) {
-            pendingStartCount++;
+    void onChannelOpen(FeedChannel channel) {
+        getUpstream(channel).requestIfNeeded();
+    }
+
+    void onChannelClose(FeedChannel channel) {
+        Upstream upstream = getUpstream(channel);
+        upstream.isStartPending = false;
+        for (int index = 0; index < upstream.subscribers.getSize(); index++) {
+            upstream.subscribers.get(index).isServed = false;
         }
     }
 
-    void onChannelClose() {
-        pendingStartCount = 0;
-    }
-
-    void onPosition(long position) {
-        if (position != 0 && pendingStartCount == 0 && subscribers.getSize() > 0) {
-            resumePosition = Math.max(resumePosition, position + 1);
+    /** Records that {@code channel} has delivered all fills through {@code position}; 0 states nothing. */
+    void onPosition(FeedChannel channel, long position) {
+        Upstream upstream = getUpstream(channel);
+        if (position == 0 || upstream.subscribers.getSize() == 0) {
+            return;
         }
+        // A removal moves the last subscriber, which this order has already visited.
+        for (int index = upstream.subscribers.getSize() - 1; index >= 0; index--) {
+            Subscriber subscriber = upstream.subscribers.get(index);
+            if (subscriber.isServed) {
+                subscriber.nextPosition = Math.max(subscriber.nextPosition, position + 1);
+                if (upstream.equals(replay)) {
+                    moveToLive(subscriber);
+                }
+            }
+        }
+        live.requestIfNeeded();
     }
 
-    /** Tells the subscribers from which position they would resume, if it has advanced. */
+    /** The live channel may be ahead of the subscriber, so it is served again only after a new request. */
+    private void moveToLive(Subscriber subscriber) {
+        subscriber.remove();
+        subscriber.upstream = live;
+        subscriber.isServed = false;
+        live.subscribers.add(subscriber);
+    }
+
+    /** Tells each subscriber from which position it would resume, if that has advanced. */
     void reportProgress() {
-        if (resumePosition == reportedPosition || pendingStartCount > 0) {
-            return;
-        }
-        reportedPosition = resumePosition;
-        for (int index = 0; index < subscribers.getSize(); index++) {
-            Subscriber subscriber = subscribers.get(index);
-            if (subscriber.isAnnounced) {
-                subscriber.sink.sendSubscriptionReply(FeedKind.FILLS, 0, SubscriptionStatus.ACTIVE, resumePosition);
+        for (int index = 0; index < live.subscribers.getSize(); index++) {
+            Subscriber subscriber = live.subscribers.get(index);
+            if (subscriber.isAnnounced && subscriber.nextPosition != subscriber.reportedPosition) {
+                subscriber.announce(SubscriptionStatus.ACTIVE, subscriber.nextPosition);
             }
         }
     }
 
-    void onStart(long nextPosition, boolean hasGap) {
-        if (pendingStartCount == 0 || --pendingStartCount > 0) {
+    /** Handles the start of a subscription whose records contain all fills from {@code startPosition}, if not 0. */
+    void onStart(FeedChannel channel, long startPosition, boolean hasGap) {
+        Upstream upstream = getUpstream(channel);
+        if (!upstream.isStartPending) {
             return;
         }
-        for (int index = 0; index < subscribers.getSize(); index++) {
-            Subscriber subscriber = subscribers.get(index);
-            if (hasGap || !subscriber.isAnnounced) {
-                subscriber.isAnnounced = true;
-                subscriber.sink.sendSubscriptionReply(
-                        FeedKind.FILLS, 0, hasGap ? SubscriptionStatus.GAP : SubscriptionStatus.ACTIVE, nextPosition);
-            }
+        upstream.isStartPending = false;
+        for (int index = 0; index < upstream.subscribers.getSize(); index++) {
+            upstream.subscribers.get(index).handleStart(upstream.requestedPosition, startPosition, hasGap);
         }
+        upstream.unsubscribeIfUnused();
+        upstream.requestIfNeeded();
     }
 
-    void onEvent(DirectBuffer buffer, int offset, int length) {
+    void onEvent(FeedChannel channel, DirectBuffer buffer, int offset, int length) {
         block.clear();
         block.appendEvent(buffer, offset, length);
+        SubscriptionList<Subscriber> subscribers = getUpstream(channel).subscribers;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
-            if (subscriber.isAnnounced) {
+            if (subscriber.isServed) {
                 subscriber.sink.sendEvents(block, 0);
             }
         }
+    }
+
+    private Upstream getUpstream(FeedChannel channel) {
+        return channel.equals(live.channel) ? live : replay;
     }
 }

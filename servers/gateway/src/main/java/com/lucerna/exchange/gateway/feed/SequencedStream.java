@@ -26,8 +26,11 @@ final class SequencedStream {
         long nextSequence;
         long resumePosition;
 
-        /** The link was lost with neither a sequence number nor a position from which to resume. */
+        /** The source reported a gap, or the link was lost with neither a sequence number nor a position to resume from. */
         boolean mayHaveGap;
+
+        /** The start named no sequence number, and is completed by a {@link SequenceQuery} or by the next event. */
+        boolean awaitsSequence;
 
         Upstream(FeedChannel channel) {
             this.channel = channel;
@@ -35,6 +38,7 @@ final class SequencedStream {
 
         void request() {
             isStarted = false;
+            awaitsSequence = false;
             if (channel.subscribe(kind, key, nextSequence, resumePosition)) {
                 pendingStartCount++;
             }
@@ -46,6 +50,7 @@ final class SequencedStream {
                 nextSequence = UNKNOWN;
                 resumePosition = 0;
                 mayHaveGap = false;
+                awaitsSequence = false;
                 channel.unsubscribe(kind, key);
             }
         }
@@ -154,7 +159,7 @@ final class SequencedStream {
 
     /** At most one request is in flight, so a burst of resumes costs the operator two replays and starves nobody. */
     private void requestReplay() {
-        isReplayDue = replay.pendingStartCount > 0;
+        isReplayDue = replay.pendingStartCount > 0 || replay.awaitsSequence;
         if (isReplayDue) {
             return;
         }
@@ -186,6 +191,7 @@ final class SequencedStream {
             upstream.mayHaveGap = upstream.nextSequence == UNKNOWN && upstream.resumePosition == 0;
         }
         upstream.isStarted = false;
+        upstream.awaitsSequence = false;
         upstream.pendingStartCount = 0;
         reportIfUnused();
     }
@@ -200,8 +206,41 @@ final class SequencedStream {
             reportIfUnused();
             return;
         }
-        boolean hasGap = isGapReported || upstream.mayHaveGap;
+        upstream.mayHaveGap |= isGapReported;
+        // Without a sequence number, a stream cannot be resumed elsewhere, and a reported gap may contain no event.
+        upstream.awaitsSequence = nextSequence == UNKNOWN
+                && (upstream.mayHaveGap || upstream.nextSequence == UNKNOWN)
+                && !channel.isConnectedToRelay();
+        if (upstream.awaitsSequence) {
+            sendSequenceQuery(channel);
+        } else {
+            completeStart(upstream, nextSequence);
+        }
+    }
+
+    /** Does nothing unless the start on {@code channel} awaits its sequence number. */
+    void sendSequenceQuery(FeedChannel channel) {
+        if (getUpstream(channel).awaitsSequence) {
+            SequenceQuery.sendQuery(channel, kind, key);
+        }
+    }
+
+    /** Completes the start on {@code channel} if it awaits its sequence number. */
+    void onNextSequence(FeedChannel channel, long nextSequence) {
+        Upstream upstream = getUpstream(channel);
+        if (upstream.awaitsSequence) {
+            publishBlock();
+        }
+        // Publishing may have moved the last subscriber from this upstream to the live one.
+        if (upstream.awaitsSequence) {
+            completeStart(upstream, nextSequence);
+        }
+    }
+
+    private void completeStart(Upstream upstream, long nextSequence) {
+        boolean hasGap = upstream.mayHaveGap;
         upstream.mayHaveGap = false;
+        upstream.awaitsSequence = false;
         upstream.isStarted = true;
         // An operator that lags behind the previous one starts at events that were already delivered.
         upstream.nextSequence =
@@ -230,6 +269,7 @@ final class SequencedStream {
     }
 
     void onEvent(FeedChannel channel, long sequence, DirectBuffer buffer, int offset, int length) {
+        onNextSequence(channel, sequence);
         Upstream upstream = getUpstream(channel);
         if (block != null
                 && (!upstream.equals(blockSource)

@@ -11,9 +11,14 @@ public abstract class Subscription {
         this.sink = sink;
     }
 
+    /** Returns false once it has been cancelled or rejected. */
+    public final boolean isActive() {
+        return listIndex >= 0;
+    }
+
     /** Stops the delivery. A repeat has no effect. */
     public final void cancel() {
-        if (listIndex >= 0) {
+        if (isActive()) {
             remove();
         }
     }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ class StreamHistoryTest {
             for (int recordCount = random.nextInt(4); recordCount > 0; recordCount--) {
                 int index = Math.min(STREAM_COUNT - 1, Integer.numberOfTrailingZeros(random.nextInt()) / 2);
                 positions.get(index).add(position);
-                appendRecord(streams[index], position, positions.get(index).size());
+                appendRecord(
+                        history, streams[index], position, positions.get(index).size());
             }
             int index = random.nextInt(STREAM_COUNT);
             long age = random.nextInt(random.nextBoolean() ? 8 : 200);
@@ -75,12 +77,25 @@ class StreamHistoryTest {
                 .isTrue();
     }
 
-    private void appendRecord(Stream stream, long position, long sequence) {
+    @Test
+    @ExpectedFailure(bug = "kb23-long-replay", message = "a replay of records that the history holds")
+    void replaysEveryRecordThatItHolds() {
+        var largeHistory = new StreamHistory(16 * CAPACITY_BYTES, MAX_REPLAY_COUNT);
+        var stream = new Stream();
+        for (long sequence = 1; sequence <= MAX_REPLAY_COUNT + 1; sequence++) {
+            appendRecord(largeHistory, stream, sequence, sequence);
+        }
+        assertThat(largeHistory.collectReplay(stream, 1, 0, new LongArrayList()))
+                .as("a replay of records that the history holds")
+                .isTrue();
+    }
+
+    private void appendRecord(StreamHistory target, Stream stream, long position, long sequence) {
         int messageLength = Messages.HEADER_BYTES + Long.BYTES + random.nextInt(40);
         var record = new UnsafeBuffer(new byte[OutputRecord.HEADER_BYTES + messageLength]);
         OutputRecord.putHeader(record, 0, OutputRecord.ROUTE_MARKET, 1, messageLength);
         record.putLong(OutputRecord.HEADER_BYTES + Messages.HEADER_BYTES, sequence);
-        history.appendRecord(stream, position, record, 0, record.capacity());
+        target.appendRecord(stream, position, record, 0, record.capacity());
         stream.lastSequence = sequence;
     }
 }

@@ -1,0 +1,68 @@
+package com.lucerna.exchange.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
+
+/** Sends {@code CutOff} to the subscribers of a stalled feed, and later closes their connections. */
+final class FeedStallMonitor {
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
+
+    /** Longer than a failover or a change of the feed source. */
+    private static final long NOTICE_DELAY_NS = SECONDS.toNanos(2);
+
+    private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(10);
+
+    private final ShardParts parts;
+    private final ShardFeeds feeds;
+    private long nextCheckNs;
+
+    FeedStallMonitor(ShardParts parts, ShardFeeds feeds) {
+        this.parts = parts;
+        this.feeds = feeds;
+        nextCheckNs = parts.getTimeNs();
+    }
+
+    void pollTimers(long nowNs) {
+        if (nowNs - nextCheckNs < 0) {
+            return;
+        }
+        nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+        if (feeds.getOperatorFeeds().getStallDurationNs() >= NOTICE_DELAY_NS
+                || feeds.getPublicFeeds().getStallDurationNs() >= NOTICE_DELAY_NS) {
+            parts.clients().copyConnections().forEach(client -> checkConnection(client, nowNs));
+        }
+    }
+
+    private void checkConnection(ClientConnection client, long nowNs) {
+        long durationNs = Math.min(computeStallDurationNs(client), nowNs - client.openTimeNs);
+        // Such a session has had OutcomeUnknown, which promises the results on this connection.
+        boolean awaitsMajority =
+                client.hasUnansweredRequests() && parts.admission().isMajorityLost();
+        if (durationNs >= STALL_TIMEOUT_NS && !awaitsMajority) {
+            parts.clients()
+                    .close(
+                            client,
+                            CloseReason.SESSION_LOST,
+                            "the feeds have had no current source for timeoutMs="
+                                    + NANOSECONDS.toMillis(STALL_TIMEOUT_NS));
+        } else if (durationNs >= NOTICE_DELAY_NS) {
+            parts.output().send(client, parts.output().begin(new CutOffEncoder()));
+        }
+    }
+
+    private static long computeStallDurationNs(ClientConnection client) {
+        long durationNs = 0;
+        if (client.subscriptions != null) {
+            for (SubscriptionService.Entry entry : client.subscriptions.values()) {
+                if (entry.subscription().isActive()) {
+                    durationNs = Math.max(durationNs, entry.source().getStallDurationNs());
+                }
+            }
+        }
+        return durationNs;
+    }
+}
