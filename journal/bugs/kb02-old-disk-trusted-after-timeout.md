@@ -10,7 +10,7 @@ missing after one holder stopped, the other came back with an old disk, and the 
 | Cause | Fix | Test |
 | --- | --- | --- |
 | Recovery ended after 2 s with a majority alone | It ends only with the answers of all peers or all gateways. An alarm names the missing servers, and `lucerna declare-lost` gives one up | `RecoveryTest`, `RecoveryEvidenceTest.waitsWhileTheWitnessesAreDown`, `OutageRunbookTest` |
-| A killed gateway forgot up to 1.1 s of releases, and all adopted terms and notices of a standby cluster | Each shard writes to a mapped file before it releases | `killedGatewaysRememberWhatTheyReleased`, `RegistryClusterDirectoryTest` |
+| A killed gateway forgot up to 1.1 s of releases, and all adopted terms and notices of a standby cluster | Each shard writes to shared memory before it releases | `killedGatewaysRememberWhatTheyReleased`, `RegistryClusterDirectoryTest` |
 | A gateway with an empty disk answered "nothing released" | Its answer counts only after it has followed a leader, which first tells it the commit index | `gatewaysWithEmptyDisksAreNoWitnesses` |
 | The query's term came from the wall clock | The first round waits for the same evidence, and the term is 2^24 above the highest one found | `queryTermExceedsForgottenVotesAfterTheClockMovedBack` |
 | A snapshot was signed without a witness after 250 ms | It waits for a gateway's confirmation, to this operator or a peer, or until every operator holds the entry | `signsNoCheckpointThatOnlyABareMajorityKnows`, `operatorWithoutGatewaysSignsWhatAPeersGatewayWitnessed` |
@@ -23,11 +23,11 @@ The simulator now combines rollbacks with gateway kills, pauses, drains and part
   lost. An operator or gateway with an empty disk counts as missing.
 - No checkpoint is signed while an operator and all gateways are missing.
 - Five stores to a mapped page for each frame of outputs that advances a shard's watermark.
-- `PeerStatus` has four more fields, and `LossDeclaration` is a new message. Gateways have the new file `witness-v1`.
+- `PeerStatus` has four more fields, and `LossDeclaration` is a new message. Gateways have the new file `witness.json`, and need `/dev/shm`.
 
 ## What remains
 
-The mapped page survives the process, but not the host. After a power loss a gateway knows what it had synced, up to 1 s
+The mapped page survives the process, but not the host, or a container with its own `/dev/shm`. After a power loss a gateway knows what it had synced, up to 1 s
 earlier. Take two histories in which all servers lose power and one operator stays away. In one, a disk also loses its last
 second; in the other, nothing was acknowledged in that second. The surviving servers hold the same bytes in both. So the
 exchange must either refuse in both, although it has to resume by itself in the second, or a gateway must sync before each

@@ -2,76 +2,97 @@ package com.lucerna.exchange.gateway.command;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
-import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
- * Saves into a mapped file, which the kernel keeps when the process ends. A background thread calls {@link #writeFile()}
- * for the case of a power loss. It copies the highest watermark to a file of its own, because a sync of the mapped page
- * would make the shards' next write to it fault.
+ * Saves into shared memory, which the kernel keeps when the process ends, and which never waits for a disk. A background
+ * thread calls {@link #writeFile()} for the case of a power loss. Each start has its own memory file, and the data
+ * directory names it, so an emptied or copied directory never picks up another's.
  */
-final class FileWatermarkStore implements WatermarkStore {
-    /** The contents of the synced file. */
+final class FileWatermarkStore implements WatermarkStore, AutoCloseable {
+    /** The contents of {@code watermark.json}. */
     record Saved(int formatVersion, Watermark released) {
         Saved {
             checkRange("format_version", formatVersion, 1, StateFile.FORMAT_VERSION);
         }
     }
 
+    /** The contents of {@code witness.json}. {@code memoryId} is part of the name of the last start's memory file. */
+    record SavedGenerations(int formatVersion, long memoryId, List<GenerationRecord> generations) {
+        SavedGenerations {
+            checkRange("format_version", formatVersion, 1, StateFile.FORMAT_VERSION);
+        }
+    }
+
+    private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+
     /** The first page has a record for each shard, and the second one for each of the latest generations. */
     private static final int PAGE_BYTES = 4096;
 
     private final StateFile<Saved> file;
-    private final MappedByteBuffer mapping;
+    private final StateFile<SavedGenerations> generationFile;
+    private final String memoryPrefix;
+    private final long memoryId = new SecureRandom().nextLong(Long.MAX_VALUE);
     private final List<MappedRecord> shardRecords;
     private final List<MappedRecord> generationRecords;
     private final Watermark initialWatermark;
-    private final AtomicBoolean hasUnsyncedGeneration = new AtomicBoolean();
     private int writerCount;
 
     FileWatermarkStore(Path dataDirectory) throws IOException {
         file = new StateFile<>(dataDirectory.resolve("watermark.json"), Saved.class);
-        mapping = mapFile(dataDirectory.resolve("witness-v1"));
-        shardRecords = listRecords(0, Limits.MAX_SHARDS_PER_GATEWAY);
-        generationRecords = listRecords(PAGE_BYTES, PAGE_BYTES / MappedRecord.BYTES);
-        Optional<Watermark> restored =
-                RestoredGateway.findMarker(dataDirectory).map(marker -> new Watermark(marker.generation(), 0, 0, 0));
-        initialWatermark =
-                findHighest(file.load().map(Saved::released).or(() -> restored).orElse(Watermark.NONE));
+        generationFile = new StateFile<>(dataDirectory.resolve("witness.json"), SavedGenerations.class);
+        memoryPrefix = "lucerna-witness-v1-%08x-"
+                .formatted(dataDirectory.toRealPath().toString().hashCode());
+        SavedGenerations saved = generationFile.load().orElse(new SavedGenerations(1, 0, List.of()));
+        Path previousFile = getMemoryFile(saved.memoryId());
+        ByteBuffer memory = mapNewFile(getMemoryFile(memoryId));
+        if (Files.exists(previousFile)) {
+            memory.put(0, Arrays.copyOf(Files.readAllBytes(previousFile), 2 * PAGE_BYTES));
+        }
+        shardRecords = listRecords(memory, 0, Limits.MAX_SHARDS_PER_GATEWAY);
+        generationRecords = listRecords(memory, PAGE_BYTES, PAGE_BYTES / MappedRecord.BYTES);
+        initialWatermark = findHighest(file.load().map(Saved::released).orElse(Watermark.NONE));
+        saved.generations().forEach(this::saveGeneration);
         // The copy that a record's first write replaces may be its later one.
         writeFile();
-        if (restored.isPresent()) {
-            RestoredGateway.deleteMarker(dataDirectory);
-        }
+        Files.deleteIfExists(previousFile);
     }
 
-    private static MappedByteBuffer mapFile(Path path) throws IOException {
-        try (var channel =
-                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            // A write to a mapped hole fails without a usable error when the disk is full.
-            while (channel.size() < 2 * PAGE_BYTES) {
-                channel.write(ByteBuffer.allocate(2 * PAGE_BYTES - (int) channel.size()), channel.size());
-            }
+    Path getMemoryFile() {
+        return getMemoryFile(memoryId);
+    }
+
+    private Path getMemoryFile(long id) {
+        return MEMORY_DIRECTORY.resolve(memoryPrefix + id);
+    }
+
+    private static ByteBuffer mapNewFile(Path path) throws IOException {
+        Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        // A write to a mapped hole fails without a usable error when the file system is full.
+        Files.write(path, new byte[2 * PAGE_BYTES]);
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             return channel.map(FileChannel.MapMode.READ_WRITE, 0, 2 * PAGE_BYTES);
         }
     }
 
-    private List<MappedRecord> listRecords(int offset, int recordCount) {
+    private static List<MappedRecord> listRecords(ByteBuffer memory, int offset, int recordCount) {
         return IntStream.range(0, recordCount)
-                .mapToObj(index -> new MappedRecord(mapping, offset + index * MappedRecord.BYTES))
+                .mapToObj(index -> new MappedRecord(memory, offset + index * MappedRecord.BYTES))
                 .toList();
     }
 
@@ -121,13 +142,19 @@ final class FileWatermarkStore implements WatermarkStore {
         for (int copyIndex = 0; copyIndex < 2; copyIndex++) {
             target.writeValues(merged.generation(), merged.adoptedTerm(), merged.term(), merged.logIndex());
         }
-        hasUnsyncedGeneration.set(true);
     }
 
     void writeFile() {
         file.saveIfChanged(new Saved(StateFile.FORMAT_VERSION, load()));
-        if (hasUnsyncedGeneration.getAndSet(false)) {
-            mapping.force(PAGE_BYTES, PAGE_BYTES);
+        generationFile.saveIfChanged(new SavedGenerations(StateFile.FORMAT_VERSION, memoryId, loadGenerations()));
+    }
+
+    /** Call it after the shards have stopped. */
+    @Override
+    public void close() throws IOException {
+        writeFile();
+        if (file.isSaved() && generationFile.isSaved()) {
+            Files.deleteIfExists(getMemoryFile());
         }
     }
 }

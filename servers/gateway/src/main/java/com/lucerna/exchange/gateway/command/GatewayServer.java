@@ -82,7 +82,7 @@ final class GatewayServer implements AutoCloseable {
         lockDirectory(dataDirectory);
 
         var watermarkStore = new FileWatermarkStore(dataDirectory);
-        resources.push(watermarkStore::writeFile);
+        resources.push(watermarkStore);
         HttpRegistry registry = HttpRegistry.createClient(deployment, nodeName);
         var directory = new RegistryClusterDirectory(deployment, dataDirectory, registry::getClusters);
         startPeriodicTask("gateway-directory", directory::refresh, DIRECTORY_INTERVAL_MS);

@@ -8,7 +8,6 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
-import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
@@ -106,25 +105,26 @@ class RegistryClusterDirectoryTest {
         assertThat(listGenerations(clusters)).containsExactly(1, 2);
     }
 
+    private Watermark restartAndLoadWatermark() throws IOException {
+        try (var store = new FileWatermarkStore(directory)) {
+            return store.load();
+        }
+    }
+
     @Test
     void keepsTheHighestWatermarkAndSurvivesADamagedFile() throws IOException {
         var store = new FileWatermarkStore(directory);
         store.createWriter().saveWatermark(2, 1, 5, 50);
         store.createWriter().saveWatermark(1, 9, 9, 40);
+        store.saveGeneration(new GenerationRecord(2, 7, 4, 9));
         store.writeFile();
-        Files.delete(directory.resolve("witness-v1"));
-        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 1, 5, 50));
+        Files.delete(store.getMemoryFile());
+        try (var rebooted = new FileWatermarkStore(directory)) {
+            assertThat(rebooted.load()).isEqualTo(new Watermark(2, 1, 5, 50));
+            assertThat(rebooted.loadGenerations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
+        }
         Files.writeString(directory.resolve("watermark.json"), "format_ver");
-        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(Watermark.NONE);
-    }
-
-    @Test
-    void startsAsAWitnessOfTheRestoredClusterOnlyOnce() throws IOException {
-        new RestoredGateway(1, 2).saveMarker(directory);
-        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 0, 0, 0));
-        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(new Watermark(2, 0, 0, 0));
-        Files.delete(directory.resolve("watermark.json"));
-        assertThat(new FileWatermarkStore(directory).load()).isEqualTo(Watermark.NONE);
+        assertThat(restartAndLoadWatermark()).isEqualTo(Watermark.NONE);
     }
 
     @Test
@@ -135,15 +135,33 @@ class RegistryClusterDirectoryTest {
         writer.saveWatermark(1, 3, 6, 51);
         store.saveGeneration(new GenerationRecord(2, 7, 0, 0));
         store.saveGeneration(new GenerationRecord(2, 0, 4, 9));
-        byte[] bytes = Files.readAllBytes(directory.resolve("witness-v1"));
 
-        var restarted = new FileWatermarkStore(directory);
-        assertThat(restarted.load()).isEqualTo(new Watermark(1, 3, 6, 51));
-        assertThat(restarted.loadGenerations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
+        try (var restarted = new FileWatermarkStore(directory)) {
+            assertThat(restarted.load()).isEqualTo(new Watermark(1, 3, 6, 51));
+            assertThat(restarted.loadGenerations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
+        }
+        assertThat(store.getMemoryFile()).doesNotExist();
+    }
 
+    @Test
+    void keepsThePreviousWatermarkWhenTheProcessEndsInsideAWrite() throws IOException {
+        var store = new FileWatermarkStore(directory);
+        WatermarkStore.Writer writer = store.createWriter();
+        writer.saveWatermark(1, 3, 5, 50);
+        writer.saveWatermark(1, 3, 6, 51);
+        byte[] bytes = Files.readAllBytes(store.getMemoryFile());
         bytes[Long.BYTES] ^= 1;
-        Path tornDirectory = Files.createDirectory(directory.resolve("torn"));
-        Files.write(tornDirectory.resolve("witness-v1"), bytes);
-        assertThat(new FileWatermarkStore(tornDirectory).load()).isEqualTo(new Watermark(1, 3, 5, 50));
+        Files.write(store.getMemoryFile(), bytes);
+
+        assertThat(restartAndLoadWatermark()).isEqualTo(new Watermark(1, 3, 5, 50));
+    }
+
+    @Test
+    void mapsNoFileOfTheDataDirectory() throws IOException {
+        try (var store = new FileWatermarkStore(directory)) {
+            assertThat(Files.readString(Path.of("/proc/self/maps")))
+                    .contains(store.getMemoryFile().toRealPath().toString())
+                    .doesNotContain(directory.toRealPath().toString());
+        }
     }
 }
