@@ -7,11 +7,11 @@ This was a documented limit, and an independent model tester showed both halves 
 **How it shows.** A new order with the id and all terms of a known one gets that order as a success. A retry that comes more than 10 minutes
 after its order closed executes again.
 
-**Fixed part.** If the account has cancelled the known order, the request is now error -4116, which is true whether it was a retry or
-a new order. That covers a program that cancels its quotes and places them again under the same ids. A retry that follows its own cancel
-now gets that error too, and must read the order. `CallEffectTest.reportsNoSuccessForTheIdOfAnOrderThatTheAccountCancelled` shows it.
+**Failed attempt.** A request for an order that the account had cancelled became error -4116, for a program that places its quotes again under
+the same ids. That broke the documented retry: the audit repeats a request after its cancel and must get the original order, and it reported
+dozens of violations in each run. The change was undone.
 
-**Why the rest has no fix.** A client signs a retry anew, because a signature is valid for 5 s. Take two runs with the same requests at the same
+**Why no fix exists.** A client signs a retry anew, because a signature is valid for 5 s. Take two runs with the same requests at the same
 times. In one, the first reply is lost after it left the gateway, and the second request is a retry. In the other it arrives, and the second request is a new
 order. The exchange sees the same in both, so it answers both alike, and one of them gets a duplicate or no order. The only answer that is
 true in both is an error that names the first order. That would break every program that retries as the manual says, to protect those that reuse ids against it.

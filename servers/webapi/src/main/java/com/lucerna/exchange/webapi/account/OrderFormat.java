@@ -73,7 +73,7 @@ public final class OrderFormat {
     }
 
     /** {@code CANCELED} is for what the account asked for, and {@code EXPIRED} for what a trading rule ended. */
-    public static String formatStatus(OrderState order) {
+    static String formatStatus(OrderState order) {
         if (order.status() != OrderStatus.CANCELLED) {
             return order.status() == OrderStatus.FILLED
                     ? "FILLED"

@@ -1,9 +1,9 @@
 package com.lucerna.exchange.webapi.market;
 
 import com.lucerna.exchange.client.Depth;
+import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
-import com.lucerna.exchange.webapi.order.OrderResults;
 import com.lucerna.exchange.webapi.session.SharedRead;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -62,7 +62,7 @@ public final class MarketEndpoints {
 
     private CompletableFuture<JsonNode> readBookTickers() {
         return catalog.readMarkets()
-                .thenCompose(markets -> OrderResults.collectAll(markets.stream()
+                .thenCompose(markets -> Futures.collectAll(markets.stream()
                         .map(market -> data.getSession()
                                 .readDepth(market.getId(), 1)
                                 .thenApply(depth -> formatBookTicker(market, depth)))

@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.MarketCatalog;
@@ -67,7 +68,7 @@ public final class AlgoOrderEndpoints {
         var scope = new Parameters(Map.of("symbol", parameters.getText("symbol")));
         return ticket.waitForEarlierResults()
                 .thenCompose(_ -> account.limitLists(() -> orders.readOpenOrders(account, scope)))
-                .thenCompose(open -> ticket.submitInOrder(() -> OrderResults.collectAll(open.stream()
+                .thenCompose(open -> ticket.submitInOrder(() -> Futures.collectAll(open.stream()
                         .filter(AlgoOrderEndpoints::isUntriggered)
                         .map(order -> tryCancel(account, order))
                         .toList())))

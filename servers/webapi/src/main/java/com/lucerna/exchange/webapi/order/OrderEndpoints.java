@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.history.HistoryWindow;
@@ -66,7 +67,7 @@ public final class OrderEndpoints {
         List<CompletableFuture<Market>> markets = items.stream()
                 .map(item -> catalog.resolveMarket(item.getText("symbol")))
                 .toList();
-        return OrderResults.collectAll(markets).thenCompose(resolved -> {
+        return Futures.collectAll(markets).thenCompose(resolved -> {
             var orders = IntStream.range(0, items.size())
                     .mapToObj(index -> OrderPlacements.parseOrder(
                             parameters, index, items.get(index), Dialect.ORDER, resolved.get(index)))
@@ -180,7 +181,7 @@ public final class OrderEndpoints {
                         .thenCompose(_ -> checkSymbol(account, ticket, item))
                         .thenApply(_ -> item))
                 .toList();
-        return OrderResults.collectAll(checkedItems)
+        return Futures.collectAll(checkedItems)
                 .handle((_, _) -> true)
                 .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectBatch(checkedItems.stream()
                         .map(checked -> checked.thenCompose(item -> submitCancel(account, item))))));

@@ -8,7 +8,6 @@ import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
-import com.lucerna.exchange.webapi.account.OrderFormat;
 import com.lucerna.exchange.webapi.account.UnknownPlacements;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
@@ -156,18 +155,12 @@ final class OrderPlacements {
                     }
                     return Optional.empty();
                 })
-                .thenApply(known -> known.filter(
-                                original -> hasSameTerms(original, order.order()) && !isCancelledByAccount(original))
+                .thenApply(known -> known.filter(original -> hasSameTerms(original, order.order()))
                         .or(() -> finalState)
                         .orElseThrow(() -> new ApiException(
                                 ApiException.DUPLICATE_CLIENT_ORDER_ID,
                                 "DUPLICATE_CLIENT_ORDER_ID: orderId=" + orderId
                                         + " has this id, and this request placed nothing.")));
-    }
-
-    /** An account that has cancelled an order and sends it again expects a new one, so a success would mislead it. */
-    private static boolean isCancelledByAccount(OrderState order) {
-        return OrderFormat.formatStatus(order).equals("CANCELED");
     }
 
     private static boolean hasSameTerms(OrderState known, OrderState requested) {

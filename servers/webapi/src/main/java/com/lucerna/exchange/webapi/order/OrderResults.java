@@ -5,8 +5,8 @@ import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
+import com.lucerna.exchange.webapi.call.Futures;
 import com.lucerna.exchange.webapi.call.Json;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -37,14 +37,9 @@ public final class OrderResults {
 
     /** Returns a list with each item's reply or error. */
     static CompletableFuture<JsonNode> collectBatch(Stream<CompletableFuture<JsonNode>> items) {
-        return collectAll(items.map(item -> item.exceptionally(
+        return Futures.collectAll(items.map(item -> item.exceptionally(
                                 failure -> ApiException.fromFailure(failure).toJson()))
                         .toList())
                 .thenApply(replies -> Json.createArray(replies.stream()));
-    }
-
-    public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }
 }

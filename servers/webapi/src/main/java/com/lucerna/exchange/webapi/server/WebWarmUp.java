@@ -2,7 +2,7 @@ package com.lucerna.exchange.webapi.server;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.protocol.ApiKey;
-import com.lucerna.exchange.webapi.order.OrderResults;
+import com.lucerna.exchange.webapi.call.Futures;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -38,7 +38,7 @@ public final class WebWarmUp {
                     .header("X-MBX-APIKEY", key.computeWebKey())
                     .POST(HttpRequest.BodyPublishers.ofString("symbol=NONE&signature=0"))
                     .build();
-            return OrderResults.collectAll(List.of(
+            return Futures.collectAll(List.of(
                             sendRequest(
                                     client,
                                     HttpRequest.newBuilder(uri.resolve("/fapi/v1/ping"))

@@ -137,20 +137,6 @@ class CallEffectTest {
     }
 
     @Test
-    void reportsNoSuccessForTheIdOfAnOrderThatTheAccountCancelled() throws IOException {
-        sendCall("POST", "v1/order", ORDER + "a");
-        assertThat(sendCall("POST", "v1/order", ORDER + "a")
-                        .body()
-                        .get("orderId")
-                        .asLong())
-                .isEqualTo(1);
-        sendCall("DELETE", "v1/order", "symbol=M1&orderId=1");
-
-        assertThat(sendCall("POST", "v1/order", ORDER + "a").getCode())
-                .isEqualTo(ApiException.DUPLICATE_CLIENT_ORDER_ID);
-    }
-
-    @Test
     @ExpectedFailure(bug = "kb05", message = "a second order is placed or refused")
     void reportsNoSuccessForASecondOrderWithTheIdAndTermsOfTheFirst() throws IOException {
         sendCall("POST", "v1/order", ORDER + "a");
