@@ -42,6 +42,7 @@ final class ModuleDependencyTest {
             // The modules of testing/ and bench/ follow the whole product.
             "fuzzing",
             "fakes",
+            "expectation",
             "faults",
             "reference",
             "checker",

@@ -27,7 +27,8 @@ class ExchangeStatusTest {
 
     private ObjectNode addOperator(String role) {
         var status = (ObjectNode) JsonMapper.shared().readTree("""
-                {"generation": 1, "admission": "ALL", "alarms": [], "log": {"leaderId": 1, "recovery": "RECOVERED"},
+                {"generation": 1, "admission": "ALL", "alarms": [], "snapshots": {},
+                 "log": {"leaderId": 1, "recovery": "RECOVERED"},
                  "execution": {"isLoaded": true, "timeMs": 1000}, "handoff": {"generation": 2, "phase": "ANNOUNCED"}}
                 """);
         statuses.put(Node.ofOperator(1, 0), status);
