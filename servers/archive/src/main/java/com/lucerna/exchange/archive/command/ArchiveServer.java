@@ -19,12 +19,14 @@ import com.lucerna.exchange.archive.source.ClusterFinder;
 import com.lucerna.exchange.archive.source.LogCopier;
 import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.telemetry.TelemetryServer;
 import com.lucerna.exchange.transport.AgentLoop;
+import com.lucerna.exchange.transport.HistoryBinding;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.TlsCredentials;
 import com.lucerna.exchange.transport.certificate.CertificateCheck;
@@ -76,7 +78,10 @@ final class ArchiveServer {
         String name = Deployment.getArchiveName(archiveId);
         ArchiveSettings settings = deployment.loadSettings("archive", ArchiveSettings.class, ArchiveSettings.DEFAULTS);
         CertificateCheck.checkCertificate(deployment, name, new PeerIdentity(PeerIdentity.Role.ARCHIVE, 0, archiveId));
-        TlsCredentials credentials = TlsCredentials.load(deployment, name);
+        // An archive may run during a restore, so it reads the history id for each link.
+        TlsCredentials credentials = TlsCredentials.load(deployment, name)
+                .bindHistory(new HistoryBinding(
+                        () -> ExchangeHistory.loadHistory(deployment).historyId(), _ -> false));
         ArchiveDirectory directory = ArchiveDirectory.locateArchive(deployment, archiveId);
         releaseLock = new DirectVolume(directory.root()).acquireLock();
         directory.initializeDirectory(deployment.exchange().exchangeId());
