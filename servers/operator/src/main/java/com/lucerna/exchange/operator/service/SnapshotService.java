@@ -30,6 +30,9 @@ public interface SnapshotService {
      */
     void setSignablePosition(long position);
 
+    /** Reports the last epoch that the committed log has ended, whose snapshot a fast replay may have skipped. */
+    void setEndedEpoch(long epoch);
+
     /**
      * Abandons any save or earlier request, and restores the newest acceptable snapshot that a majority signed: a
      * local one if possible, otherwise one fetched from the peers or, in a cluster that has none, from the source

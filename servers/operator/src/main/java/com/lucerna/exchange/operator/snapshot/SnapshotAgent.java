@@ -77,6 +77,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     private final SnapshotRestorer restorer;
     private final Counter ioErrorCount;
     private final AtomicLong signablePosition = new AtomicLong();
+    private final AtomicLong endedEpoch = new AtomicLong();
     private final AtomicBoolean isSaveUrgent = new AtomicBoolean();
     private volatile SnapshotStatus status = SnapshotStatus.EMPTY;
     private volatile boolean isClosed;
@@ -153,6 +154,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     @Override
     public void setSignablePosition(long position) {
         signablePosition.setRelease(position);
+    }
+
+    @Override
+    public void setEndedEpoch(long epoch) {
+        endedEpoch.setRelease(epoch);
     }
 
     @Override
@@ -347,7 +353,8 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             store.deleteObsoleteFiles(pinnedEpochs);
             successor.saveIfChanged();
             certifier.updateVotes(signablePosition.getAcquire());
-            auditor.updateAlarms(certifier, signablePosition.getAcquire(), restorer.isRestoring());
+            auditor.updateAlarms(
+                    certifier, signablePosition.getAcquire(), endedEpoch.getAcquire(), restorer.isRestoring());
             publisher.updateQueue();
             updatePrunableIndex();
             disconnectRetiredSource();

@@ -52,6 +52,20 @@ class CheckpointAlarmTest {
     }
 
     @Test
+    void reportsNothingForAnEpochWhoseSnapshotItSkipped() {
+        SnapshotCluster.Node replaying = cluster.nodes.getLast();
+        cluster.nodes.subList(0, 2).forEach(node -> node.saveState(1, 1));
+        cluster.runFor(12_000);
+        assertThat(replaying.agent.listCheckpointAlarms())
+                .singleElement()
+                .asString()
+                .contains("has not reached");
+        replaying.agent.setEndedEpoch(1);
+        cluster.runFor(1_000);
+        assertThat(replaying.agent.listCheckpointAlarms()).isEmpty();
+    }
+
+    @Test
     void laggingOperatorReportsNothingOnceItHasComputedTheEpoch() {
         SnapshotCluster.Node lagging = cluster.nodes.getLast();
         cluster.nodes.subList(0, 2).forEach(node -> node.saveState(1, 1));

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the registered checkpoints with this operator's own history. It cannot judge an epoch that the operator
- * skipped by loading a snapshot. Only {@link #listAlarms} is thread-safe.
+ * skipped by loading a snapshot, or whose snapshot it skipped. Only {@link #listAlarms} is thread-safe.
  */
 public final class CheckpointAuditor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointAuditor.class);
@@ -89,8 +89,8 @@ public final class CheckpointAuditor {
         ownEpochs.values().removeIf(own -> !own.isVerified);
     }
 
-    /** Compares both histories. A majority has verified this operator's output up to {@code verifiedPosition}. */
-    public void updateAlarms(Certifier certifier, long verifiedPosition, boolean isRestoring) {
+    /** Compares both histories. A majority has verified this operator's output up to {@code verifiedPosition}, and its log has ended {@code endedEpoch}. */
+    public void updateAlarms(Certifier certifier, long verifiedPosition, long endedEpoch, boolean isRestoring) {
         if (isRestoring) {
             lastRestoreNs = clock.nanoTime();
         }
@@ -105,7 +105,7 @@ public final class CheckpointAuditor {
             OwnEpoch own = ownEpochs.get(registered.epoch());
             if (own != null && own.isVerified && own.contradictsCheckpoint(registered)) {
                 contradictedEpoch = Math.max(contradictedEpoch, registered.epoch());
-            } else if (registered.epoch() > reachedEpoch
+            } else if (registered.epoch() > Math.max(reachedEpoch, endedEpoch)
                     && registered.generation() == generation
                     && clock.nanoTime() - Math.max(registration.firstSeenNs(), lastRestoreNs) > MAX_LAG_NS) {
                 unreachedEpoch = registered.epoch();
