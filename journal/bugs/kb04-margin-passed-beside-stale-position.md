@@ -18,6 +18,10 @@ collateral of the account's other positions. A liquidation's slippage may use on
 live. The earlier attempts limited the account's whole loss, so its fee blocked every close. This rule limits what the other party receives, so
 a close at the mark or better always passes it.
 
+The first version applied to every gain, and kept accounts with several positions from closing any
+([new-money-01](new-money-01-several-positions-cannot-close.md)). A steered mark still passes a smaller amount
+([new-money-03](new-money-03-basis-passes-collateral.md)).
+
 The rule also keeps an account below its margin from spending, in one market, the margin that a small move in another market needs. The
 [gain hold](engine-05-settlement-skips-gain-hold.md) relies on that.
 

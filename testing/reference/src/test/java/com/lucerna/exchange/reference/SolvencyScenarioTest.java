@@ -223,6 +223,33 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    void accountUnderItsMarginClosesEachOfSeveralPositionsNearTheMark() {
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        reportPrice(2, 100);
+        createTrader(A, 2000);
+        createAmpleTraders(B);
+        executeTrade(A, B, 100, 100);
+        executeTrade(2, A, B, 100, 100);
+        driver.advanceTime(5000);
+        reportPrice(1, 92);
+        reportPrice(2, 92);
+
+        assertThat(sellToColluder(1, 100, 91.99)).isEqualTo(100);
+        assertThat(sellToColluder(2, 100, 91.99)).isEqualTo(100);
+    }
+
+    @Test
+    void accountClosesEachOfTwoStalePositionsNearTheMark() {
+        parameters.indexTimeoutMs = 5000;
+        applyParameters();
+        openLiveAndStalePositions();
+
+        assertThat(sellToColluder(2, 100, 99)).isZero();
+        assertThat(sellToColluder(2, 100, 99.99)).isEqualTo(100);
+        assertThat(sellToColluder(1, 1000, 99.99)).isEqualTo(1000);
+    }
+
+    @Test
     void liquidationPassesNoCollateralOfAStalePositionToABid() {
         openLiveAndStalePositions();
         placeOrder(B, Side.BUY, 1000, 90);

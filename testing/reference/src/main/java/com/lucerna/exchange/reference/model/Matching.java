@@ -251,8 +251,11 @@ final class Matching {
                     >= 0;
             long priceLoss =
                     market.computeNotional(priceTicks - market.markTicks, Arithmetic.getSign(order.side) * lots);
+            boolean mustCloseOthersFirst = market.isLive(state.steadyMs)
+                    && account.getNonzeroPositions().stream().anyMatch(other -> !other.market.isLive(state.steadyMs));
             if (state.hasRules(RulesVersion.V4)
-                    && priceLoss + otherPartyRebate > 0
+                    && priceLoss + otherPartyRebate
+                            > (mustCloseOthersFirst ? 0 : (previousMargin - maintenanceMargin) / 10)
                     && !keepsOtherCollateral(account, filled, market)) {
                 return false;
             }

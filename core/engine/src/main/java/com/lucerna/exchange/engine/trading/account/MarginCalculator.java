@@ -198,7 +198,9 @@ public final class MarginCalculator {
                                 + computeCollateral(market, newLots)) {
             return false;
         }
-        if (isReducing && state.hasRules(RulesVersion.V4) && isGainForOtherParty(trade, side)) {
+        if (isReducing
+                && state.hasRules(RulesVersion.V4)
+                && computeOtherPartyGain(trade, side) > computeTolerableGain(market, account, oldMargin - newMargin)) {
             // The collateral of the other positions is not this fill's to lose.
             long otherCollateral = computeCollateral(account) - computeCollateral(market, storedLots);
             if (newEquity - otherCollateral
@@ -222,10 +224,18 @@ public final class MarginCalculator {
         return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
     }
 
-    /** Returns whether the price, with a maker's rebate, raises the equity of the party that is not on {@code side}. */
-    private static boolean isGainForOtherParty(Trade trade, int side) {
+    /** Returns what the price, with a maker's rebate, adds to the equity of the party that is not on {@code side}. */
+    private static long computeOtherPartyGain(Trade trade, int side) {
         long rebate = side == trade.takerSide ? Math.max(0, -trade.computeMakerFee()) : 0;
-        return trade.computeEquityChange(side) < rebate;
+        return rebate - trade.computeEquityChange(side);
+    }
+
+    /**
+     * Returns the spread that a close may pay out of any equity, so that an account with several positions can close them.
+     * An account with positions in markets that are not live must close those first.
+     */
+    private long computeTolerableGain(Market market, long account, long freedMargin) {
+        return market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) > 0 ? 0 : freedMargin / 10;
     }
 
     /** Returns the notional of the account's positions in markets that are not live. */
