@@ -150,6 +150,11 @@ final class Election {
     }
 
     void onPreVoteRequest(int candidateId, long term, LogPosition candidateLast) {
+        if (state.isLeaderBlocked()) {
+            // The candidate is up and lacks the leader, so it may complete a majority. This node has the longer log.
+            state.recordLeaderLoss("was blocked by a stalled disk");
+            startElection();
+        }
         LogPosition ownLast = state.getLastPosition();
         boolean isEligible = term > state.getTerm()
                 && !state.hasLiveLeader()

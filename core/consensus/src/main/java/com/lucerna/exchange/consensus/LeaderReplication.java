@@ -170,16 +170,10 @@ final class LeaderReplication {
      * Returns the active voters less those whose disks are stalled or full. The nodes take a majority of these for a
      * leader that can commit a REJOIN entry, and decline a recovery's query for its sake.
      */
-    int getSyncingVoterMask() {
+    private int getSyncingVoterMask() {
         int mask = getActiveVoterMask() & ~stalledMask;
         // An empty mask stands for no contact with a leader.
         return mask == 0 ? 1 << state.config.nodeId() : mask;
-    }
-
-    /** Returns whether stalled disks keep this leader from committing, although the other nodes are a majority. */
-    boolean isBlockedByMinority() {
-        int allMask = (1 << state.config.nodeCount()) - 1;
-        return stalledMask != 0 && !state.isMajority(getSyncingVoterMask()) && state.isMajority(allMask & ~stalledMask);
     }
 
     boolean isStalled(int nodeId) {

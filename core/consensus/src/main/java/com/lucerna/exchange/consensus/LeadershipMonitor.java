@@ -12,10 +12,6 @@ final class LeadershipMonitor {
     private final LeaderReplication replication;
 
     private long quorumContactNs;
-
-    /** The stalls of all disks are noticed a round trip apart, and are no reason to step down. */
-    private long unblockedNs;
-
     private long logHealthyNs;
     private long lastDurableIndex;
     private @Nullable FollowerProgress successor;
@@ -35,7 +31,6 @@ final class LeadershipMonitor {
     void startTerm() {
         // The votes were a contact with a majority; followers count as active for one timeout after a contact.
         quorumContactNs = state.getNowNs() + state.getElectionTimeoutNs();
-        unblockedNs = state.getNowNs();
         logHealthyNs = state.getNowNs();
         successor = null;
         mustStepDown = false;
@@ -73,9 +68,6 @@ final class LeadershipMonitor {
 
     void poll() {
         long nowNs = state.getNowNs();
-        if (!replication.isBlockedByMinority()) {
-            unblockedNs = nowNs;
-        }
         if (state.isMajority(replication.getActiveVoterMask())) {
             quorumContactNs = nowNs;
         }
@@ -91,8 +83,7 @@ final class LeadershipMonitor {
                 outbox.sendStepDown(successor.nodeId, successor.nodeId);
             }
         }
-        if (nowNs - Math.min(quorumContactNs, unblockedNs) > state.getElectionTimeoutNs() / 2
-                || (mustStepDown && successor == null)) {
+        if (nowNs - quorumContactNs > state.getElectionTimeoutNs() / 2 || (mustStepDown && successor == null)) {
             stepDown();
         }
     }

@@ -48,6 +48,7 @@ final class NodeState {
     private int lastMajorityMask;
 
     private long majorityContactNs;
+    private long leaderUnblockedNs;
 
     NodeState(RaftConfig config, RaftLog log, RaftListener listener, NanoClock clock, long incarnation) {
         this.config = config;
@@ -192,6 +193,9 @@ final class NodeState {
         if (leaderId == RaftNode.NO_NODE && activeVoterMask != 0) {
             electionTimeout.recordLeaderChange(nowNs);
         }
+        if (leaderId == RaftNode.NO_NODE || isMajority(voterMask)) {
+            leaderUnblockedNs = nowNs;
+        }
         setRole(contactedLeaderId == config.nodeId() ? RaftRole.LEADER : RaftRole.FOLLOWER, contactedLeaderId);
         isLeaderConnected = true;
         leaderContactNs = nowNs;
@@ -246,6 +250,11 @@ final class NodeState {
     boolean hasLiveLeader() {
         return isLeader()
                 || (isLeaderConnected && nowNs - leaderContactNs < electionTimeout.getLeaderTimeoutNs(nowNs) * 7 / 10);
+    }
+
+    /** Returns whether stalled disks leave this follower's leader no majority. One that hears none steps down sooner. */
+    boolean isLeaderBlocked() {
+        return !isLeader() && hasLiveLeader() && nowNs - leaderUnblockedNs > 2 * getElectionTimeoutNs();
     }
 
     boolean hasLeaderWithMajorityExcluding(int nodeId) {

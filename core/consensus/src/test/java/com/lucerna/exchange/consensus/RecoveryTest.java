@@ -249,6 +249,20 @@ class RecoveryTest {
         blocked.commitEntries(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void leaderStaysWhileItsOnlyMajorityHasASlowDisk(int slowRank) {
+        long term = cluster.getRaft(leaderId).getTerm();
+        cluster.crash(laggingId);
+        cluster.nodes[cluster.getPeer(leaderId, slowRank)].syncIntervalMs = 900;
+
+        for (int count = 0; count < 5; count++) {
+            cluster.commitEntries(1);
+        }
+
+        assertThat(cluster.getRaft(leaderId).getTerm()).isEqualTo(term);
+    }
+
     @Test
     void leaderStaysWhileEveryDiskIsStalled() {
         long term = cluster.getRaft(leaderId).getTerm();

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.command;
 
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
@@ -9,6 +10,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationEncoder;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,15 +42,23 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
         Deployment deployment = deploymentOption.loadDeployment();
         Node server = Node.parseName(serverName);
         var statusClient = new StatusClient(deployment);
-        List<Node> waitingOperators = listWaitingOperators(statusClient.readStatuses(
+        Map<Node, JsonNode> initialStatuses = statusClient.readStatuses(
                 deployment.listGenerations().stream()
                         .flatMap(generation -> Node.listOperators(deployment, generation).stream())
                         .toList(),
-                StatusClient.COMMAND_TIMEOUT));
+                StatusClient.COMMAND_TIMEOUT);
+        List<Node> waitingOperators = listWaitingOperators(initialStatuses);
         if (waitingOperators.isEmpty()) {
             throw new UserInputException("no running operator waits for server=" + serverName
                     + "; 'lucerna cluster status' names the servers that they wait for");
         }
+        HttpRegistry.createClient(deployment)
+                .findLatestCheckpoint()
+                .map(CheckpointCertificate::checkpoint)
+                .filter(checkpoint ->
+                        waitingOperators.stream().anyMatch(node -> node.generation() == checkpoint.generation()))
+                .ifPresent(
+                        checkpoint -> checkEpochIsHeld(checkpoint.generation(), checkpoint.epoch(), initialStatuses));
         String waitingNames =
                 String.join(", ", waitingOperators.stream().map(Node::getName).toList());
         if (!isLossAccepted) {
@@ -70,6 +80,24 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
             });
         }
         System.out.println("declared " + serverName + " lost for the present recovery of " + waitingNames);
+    }
+
+    /** A majority saved the registered snapshot, so a majority without it has a disk that was put back. */
+    static void checkEpochIsHeld(int generation, long registeredEpoch, Map<Node, JsonNode> statuses) {
+        long heldEpoch = statuses.entrySet().stream()
+                .filter(entry -> entry.getKey().generation() == generation)
+                .map(entry -> entry.getValue().path("snapshots"))
+                .mapToLong(snapshots -> Math.max(
+                        snapshots.path("savedEpoch").asLong(0),
+                        snapshots.path("certifiedEpoch").asLong(0)))
+                .max()
+                .orElse(0);
+        if (heldEpoch < registeredEpoch) {
+            throw new UserInputException("the running operators hold epoch=" + heldEpoch
+                    + ", before the registered checkpoint of epoch=" + registeredEpoch
+                    + ", against which withdrawals may have been paid; start the missing operator, or run "
+                    + "'lucerna restore' with an archive or a later backup");
+        }
     }
 
     private List<Node> listWaitingOperators(Map<Node, JsonNode> statuses) {

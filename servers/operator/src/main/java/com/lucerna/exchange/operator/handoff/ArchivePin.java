@@ -22,7 +22,7 @@ public final class ArchivePin {
      * What the archives that released the pin have had, in positions.
      *
      * @param firstPosition the lowest first position
-     * @param continuousPosition the highest position from which one of them had no hole
+     * @param continuousPosition an archive counts if it has no hole from this position on
      */
     record Coverage(long firstPosition, long continuousPosition) {
         static final Coverage NONE = new Coverage(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -109,9 +109,14 @@ public final class ArchivePin {
 
     void recordArchivedPosition(long position) {
         isEnabled = true;
+        long previousEpoch = neededEpoch;
         archivedPosition = Math.max(archivedPosition, position);
         while (!samples.isEmpty() && samples.getFirst().position() < position) {
             neededEpoch = samples.removeFirst().epoch();
+        }
+        // Once in an epoch, since each change is saved. A later hole in what may be pruned now is no reason to wait.
+        if (neededEpoch > previousEpoch && !coverage.equals(Coverage.NONE)) {
+            coverage = new Coverage(coverage.firstPosition(), Math.max(coverage.continuousPosition(), position + 1));
         }
     }
 

@@ -85,6 +85,22 @@ class ArchivePinTest {
     }
 
     @Test
+    void holeInReleasedEntriesDoesNotMatterAfterARestart(@TempDir Path directory) {
+        var expectation = new ArchiveExpectation(pin, directory, () -> true);
+        expectation.updatePin();
+        pin.sampleState(5, 50, 0);
+        pin.recordReport(60, 1, 1);
+        expectation.updatePin();
+        var restartedPin = new ArchivePin();
+        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
+
+        restartedPin.sampleState(9, 90, 0);
+        restartedPin.recordReport(100, 1, 30);
+
+        assertThat(restartedPin.isPinning(8)).isFalse();
+    }
+
+    @Test
     void raisesAnAlarmOnlyWhileAnEntryAwaitsAnArchive() {
         pin.enablePin();
         pin.sampleState(2, 8, 0);
