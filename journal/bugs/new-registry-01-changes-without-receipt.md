@@ -6,7 +6,8 @@ State: open.
 
 **Symptom.** Both copies return to a state that still contains every operator's receipt. The changes after it, which were made in the last
 200 ms or while no operator ran, are lost with no alarm. A lost claim can be paid again, into a wallet that has lost the first payment. A
-lost deposit that was not credited is back in its wallet. A credited one is always detected.
+lost deposit that was not credited is back in its wallet. A credited one is always detected. An independent model tester showed that
+changes made while only a minority of the operators ran are affected too, if the other operators confirm the journal.
 
 **Why it stays.** Claims are promised to work while every operator is down. Such a claim is recorded on the two copies and nowhere else, so after
 both lose it, every disk is as if it had never been made, and no check can tell the two histories apart. The only fix is to confirm no

@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.registry.RegistryGenesis;
 import com.lucerna.exchange.registry.SqliteRegistry;
@@ -16,12 +17,17 @@ import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositReceiptFile;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.RefusalCode;
+import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +152,42 @@ class DepositRecoveryTest {
         registry.acceptLoss();
 
         assertThat(registry.getClusters()).isEqualTo(isForged ? initial : genuine.history());
+    }
+
+    @Test
+    void fetchesTheClusterReceiptOnceTheRegistryIssuesThem() {
+        var isUpgraded = new AtomicBoolean();
+        var upgrading = (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Registry.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("getClusterReceipt") && !isUpgraded.get()) {
+                        throw new RegistryRefusalException(RefusalCode.INVALID_REQUEST, "no such route");
+                    }
+                    return method.invoke(registry, arguments);
+                });
+        var operator = new ReceiptFile(upgrading, directory);
+        operator.renewReceipt();
+
+        isUpgraded.set(true);
+        operator.renewReceipt();
+
+        assertThat(directory.resolve("registry-clusters.json")).exists();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-registry-06", message = "the wallet after the repeated funding")
+    void repeatedFundingOfARestoredDepositCreatesNoMoney() {
+        var funding = FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 400, 0)));
+        registry.fundAccounts(funding);
+        depositFunds(1, 500);
+        new ReceiptFile(registry, directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        registry.acceptLoss();
+
+        registry.fundAccounts(funding);
+
+        assertThat(registry.getWallet(ACCOUNT_ID).balance())
+                .as("the wallet after the repeated funding")
+                .isZero();
     }
 
     @Test

@@ -57,8 +57,7 @@ public final class ReceiptFile {
                 saveReceipt(receipt);
             }
             deposits.fetchReceipts(receipt.lastDepositNumber());
-            if (!receipt.equals(receiptOfClusters)) {
-                clusters.fetchReceipt();
+            if (!receipt.equals(receiptOfClusters) && clusters.fetchReceipt()) {
                 receiptOfClusters = receipt;
             }
             isWriteFailing = false;
