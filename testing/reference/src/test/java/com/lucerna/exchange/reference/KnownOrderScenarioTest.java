@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
@@ -83,15 +84,34 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void rejectionsCountTowardsTheLimitOfClosedWebOrders() {
-        createAmpleTraders(A);
-        driver.administerExchange(Commands.encodeSetAccount(A, 1, 0));
-        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
-        IntStream.rangeClosed(1, 10)
-                .forEach(lots -> assertThat(placeFillOrKill(lots)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED));
+    void rejectionsDoNotCountTowardsTheLimitOfClosedWebOrders() {
+        reachRejectionLimit();
 
-        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        IntStream.range(0, 10)
+                .forEach(index ->
+                        assertThat(placeImmediateOrder(A, "order-" + index)).isEqualTo(ResultCode.OK));
+        assertThat(placeImmediateOrder(A, "order-10")).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void accountAtItsLimitOfRejectionsLosesNoneAndKeepsNoMore() {
+        reachRejectionLimit();
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
+
         assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeFillOrKill(10)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clients-05-rejection-limit", message = "the delayed attempt")
+    void delayedAttemptGetsARejectionThatWasBeyondTheLimit() {
+        reachRejectionLimit();
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
+
+        assertThat(placeFillOrKill(11)).as("the delayed attempt").isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
     }
 
     @Test
@@ -172,6 +192,14 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
             driver.sendCommand(A, Commands.encodeAmend(0, CLIENT_ORDER_ID, --lots, 0));
             assertThat(queryOrders().next().updateTimeMs()).isEqualTo(createTimeMs + ageMs);
         }
+    }
+
+    private void reachRejectionLimit() {
+        createAmpleTraders(A, B);
+        driver.administerExchange(Commands.encodeSetAccount(A, 1, 0));
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        IntStream.rangeClosed(1, 10)
+                .forEach(lots -> assertThat(placeFillOrKill(lots)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED));
     }
 
     private void rejectWebOrderAndOfferItsFill() {

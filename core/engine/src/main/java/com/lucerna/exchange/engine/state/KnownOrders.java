@@ -44,8 +44,10 @@ public final class KnownOrders {
     /** The closed orders of the web API, whose clients have no sequence numbers and may retry much later. */
     private final ClosedOrderQueue closedWebOrders;
 
-    /** For each account id, the int32 count of its orders in {@link #closedWebOrders}. */
+    /** For each account id, the int32 counts of its orders and of its rejections in {@link #closedWebOrders}. */
     private final Region webOrderCounts;
+
+    private int rejectionCount;
 
     KnownOrders(Store store, long global, BooleanSupplier hasRulesV3) {
         this.global = global;
@@ -58,7 +60,7 @@ public final class KnownOrders {
         hashSeed = store.getHashSeed();
         closedOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_ORDER_RETENTION_MS);
         closedWebOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_WEB_ORDER_RETENTION_MS);
-        webOrderCounts = store.createRegion("closed web order counts", (EngineLimits.MAX_ID + 1L) * Integer.BYTES);
+        webOrderCounts = store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, false));
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -162,10 +164,24 @@ public final class KnownOrders {
 
     /** Returns whether the account has so many closed orders of the web API that a new one must be rejected. */
     public boolean isFullOfWebOrders(int accountId, int maxOpenOrders) {
-        int orderCount = UnsafeApi.getInt(webOrderCounts.getAddress() + (long) accountId * Integer.BYTES);
-        return orderCount >= (long) maxOpenOrders * EngineLimits.CLOSED_WEB_ORDERS_PER_OPEN_ORDER
-                || (orderCount >= EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT
-                        && closedWebOrders.getOrderCount() >= EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT);
+        return isAtWebLimit(
+                getCountOffset(accountId, false), maxOpenOrders, closedWebOrders.getOrderCount() - rejectionCount);
+    }
+
+    /** Returns whether the account has so many rejections that no further one is kept. */
+    public boolean isFullOfRejections(int accountId, int maxOpenOrders) {
+        return isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);
+    }
+
+    private boolean isAtWebLimit(long countOffset, int maxOpenOrders, int totalCount) {
+        int recordCount = UnsafeApi.getInt(webOrderCounts.getAddress() + countOffset);
+        return recordCount >= (long) maxOpenOrders * EngineLimits.CLOSED_WEB_ORDERS_PER_OPEN_ORDER
+                || (recordCount >= EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT
+                        && totalCount >= EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT);
+    }
+
+    private static long getCountOffset(int accountId, boolean isRejection) {
+        return (2L * accountId + (isRejection ? 1 : 0)) * Integer.BYTES;
     }
 
     /** Returns the FIFOs in the order of a snapshot. */
@@ -284,7 +300,9 @@ public final class KnownOrders {
     }
 
     private void addWebOrderCount(long order, int change) {
-        long offset = (long) OrderRecord.ACCOUNT_ID.get(order) * Integer.BYTES;
+        boolean isRejection = OrderRecord.isRejection(order);
+        rejectionCount += isRejection ? change : 0;
+        long offset = getCountOffset(OrderRecord.ACCOUNT_ID.get(order), isRejection);
         webOrderCounts.ensureUsed(offset + Integer.BYTES);
         long address = webOrderCounts.getAddress() + offset;
         UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);

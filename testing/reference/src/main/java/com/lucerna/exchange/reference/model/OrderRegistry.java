@@ -148,16 +148,26 @@ final class OrderRegistry {
 
     boolean hasRoomForWebOrder(Account account) {
         long closedCount = account.ordersByClientId.values().stream()
-                        .filter(order -> order.isFromWebApi && !order.isOpen())
-                        .count()
-                + account.rejectionsByTerms.size();
-        return closedCount < 10L * account.maxOpenOrders
-                && (closedCount < 256 || state.closedWebOrders.size() < 1 << 25);
+                .filter(order -> order.isFromWebApi && !order.isOpen())
+                .count();
+        return isBelowWebLimit(account, closedCount, false);
+    }
+
+    /** Closed web orders and rejections have equal limits, and are counted separately. */
+    private boolean isBelowWebLimit(Account account, long recordCount, boolean isRejection) {
+        int reductionCount = 1 << 25;
+        return recordCount < 10L * account.maxOpenOrders
+                && (recordCount < 256
+                        || state.closedWebOrders.size() < reductionCount
+                        || state.closedWebOrders.stream()
+                                        .filter(order -> (order.id == 0) == isRejection)
+                                        .count()
+                                < reductionCount);
     }
 
     /** Keeps a rejected web order, which has no id, among the closed ones if there is room. */
     void retainRejection(Order order, ResultCode code) {
-        if (!isFull() && hasRoomForWebOrder(order.account)) {
+        if (!isFull() && isBelowWebLimit(order.account, order.account.rejectionsByTerms.size(), true)) {
             order.closeTimeMs = state.nowMs - state.outageMs;
             state.closedWebOrders.addLast(order);
             order.account.rejectionsByTerms.put(order.listTerms(), code);

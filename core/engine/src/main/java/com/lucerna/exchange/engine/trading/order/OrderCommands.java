@@ -132,7 +132,7 @@ public final class OrderCommands {
         code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
         if (code != ResultCode.OK
                 && !knownOrders.isFull()
-                && !knownOrders.isFullOfWebOrders(accountId, getMaxOpenOrders(accounts.getAccount(accountId)))) {
+                && !knownOrders.isFullOfRejections(accountId, getMaxOpenOrders(accounts.getAccount(accountId)))) {
             knownOrders.retainRejection(accountId, market.id, clientOrderId, termsHash, code);
         }
         return code;
