@@ -15,6 +15,20 @@ public final class PlacedOrders {
     /** The keys are order ids and client order ids. */
     private final LinkedHashMap<Object, Placement> placementsById = new LinkedHashMap<>();
 
+    /** The markets of submitted orders, which the engine may have rejected. */
+    private final LinkedHashMap<String, Integer> submittedMarketIdsByClientId = new LinkedHashMap<>();
+
+    public void addSubmission(String clientOrderId, int marketId) {
+        submittedMarketIdsByClientId.putLast(clientOrderId, marketId);
+        if (submittedMarketIdsByClientId.size() > MAX_ORDER_COUNT) {
+            submittedMarketIdsByClientId.pollFirstEntry();
+        }
+    }
+
+    public boolean isSubmittedInOtherMarket(String clientOrderId, int marketId) {
+        return submittedMarketIdsByClientId.getOrDefault(clientOrderId, marketId) != marketId;
+    }
+
     public void addOrder(long orderId, String clientOrderId, int marketId) {
         var placement = new Placement(marketId, System.nanoTime());
         placementsById.putLast(orderId, placement);

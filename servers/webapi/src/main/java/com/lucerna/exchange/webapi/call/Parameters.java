@@ -107,7 +107,7 @@ public record Parameters(Map<String, String> values, Set<String> nonTextNames, S
     /** Refuses a parameter that would otherwise be ignored silently, such as the rate of a trailing stop. */
     public void checkNames(Set<String> knownNames) {
         for (String name : values.keySet()) {
-            if (!knownNames.contains(name) && !COMMON_NAMES.contains(name)) {
+            if (has(name) && !knownNames.contains(name) && !COMMON_NAMES.contains(name)) {
                 throw new ApiException(ApiException.UNREAD_PARAMETER, "The parameter " + name + " is not supported.");
             }
         }

@@ -56,6 +56,8 @@ final class OrderPlacements {
                     account.unknownPlacements.findPlacement(order.order().clientOrderId())));
             if (originals.getLast().isEmpty()) {
                 commands.placeOrder(OrderParser.toRequest(order.order()));
+                account.placedOrders.addSubmission(
+                        order.order().clientOrderId(), order.order().marketId());
             }
         }
         Iterator<CompletableFuture<CommandResult>> results = commands.getCount() == 0

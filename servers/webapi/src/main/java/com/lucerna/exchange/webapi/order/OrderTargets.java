@@ -8,13 +8,12 @@ import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
  * Finds the order that an amend or a cancel names. Its market, side and trigger never change, so they may be read before
- * the earlier calls of the connection have executed. Only if the order is not found does the call wait for those.
+ * the earlier calls of the connection have executed. Only if the order is not found does {@link #readTarget} wait for those.
  */
 final class OrderTargets {
     private OrderTargets() {}
@@ -40,35 +39,31 @@ final class OrderTargets {
         });
     }
 
-    /** Fails if the order is in another market. It passes if the order is unknown, which the cancel then reports. */
+    /**
+     * Fails if the order is known to be in another market. A cancel reduces risk, so it passes if the market cannot be read
+     * without delaying other calls. Only a cancel that contradicts an earlier submission waits, for that submission's result.
+     */
     static CompletableFuture<Boolean> checkMarket(
             WebAccount account, Ticket ticket, long orderId, String clientOrderId, Market market) {
-        int placedMarketId = account.placedOrders.findMarketId(orderId, clientOrderId);
-        if (placedMarketId == market.getId()) {
-            return completedFuture(true);
-        }
-        boolean isReadFinal = ticket.hasEarlierResults();
-        return account.session
-                .readOrder(orderId, clientOrderId)
-                .exceptionally(failure -> {
-                    ApiException error = ApiException.fromFailure(failure);
-                    if (error.getCode() != ApiException.BAD_API_KEY) {
-                        throw error;
-                    }
-                    return Optional.empty();
+        return ticket.waitForEarlierSubmissions()
+                .thenCompose(_ -> account.placedOrders.isSubmittedInOtherMarket(clientOrderId, market.getId())
+                        ? ticket.waitForEarlierResults().exceptionally(_ -> false)
+                        : completedFuture(true))
+                .thenCompose(_ -> {
+                    int placedMarketId = account.placedOrders.findMarketId(orderId, clientOrderId);
+                    return placedMarketId == market.getId()
+                            ? completedFuture(placedMarketId)
+                            : ticket.tryRead(() -> account.session.readOrder(orderId, clientOrderId))
+                                    .thenApply(known ->
+                                            known.map(OrderState::marketId).orElse(placedMarketId));
                 })
-                .thenCompose(known -> {
-                    if (known.isEmpty() && !isReadFinal) {
-                        return ticket.waitForEarlierResults()
-                                .thenCompose(_ -> checkMarket(account, ticket, orderId, clientOrderId, market));
-                    }
-                    int marketId = known.map(OrderState::marketId).orElse(placedMarketId);
+                .thenApply(marketId -> {
                     if (marketId != 0 && marketId != market.getId()) {
                         throw new ApiException(
                                 ApiException.UNKNOWN_ORDER,
                                 "The order is not in the market symbol=" + market.getSymbol() + ".");
                     }
-                    return completedFuture(true);
+                    return true;
                 });
     }
 }

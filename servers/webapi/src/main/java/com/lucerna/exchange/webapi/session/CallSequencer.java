@@ -1,6 +1,7 @@
 package com.lucerna.exchange.webapi.session;
 
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -12,10 +13,15 @@ import java.util.function.Supplier;
 public final class CallSequencer {
     private final StepQueue submissions = new StepQueue();
     private final StepQueue results = new StepQueue();
+    private CompletableFuture<Boolean> nextCallAdded = new CompletableFuture<>();
 
     /** Adds a call after all that were added before. It holds up later calls until {@link Ticket#release()}. */
     public Ticket addCall(CallTimeouts timeouts) {
-        return new Ticket(timeouts, submissions.addStep(), results.addStep());
+        CompletableFuture<Boolean> callAdded = nextCallAdded;
+        nextCallAdded = new CompletableFuture<>();
+        var ticket = new Ticket(timeouts, submissions.addStep(), results.addStep(), nextCallAdded);
+        callAdded.complete(true);
+        return ticket;
     }
 
     /** One call's position in the order. A wait that times out refuses the call, which has had no effect then. */
@@ -23,8 +29,14 @@ public final class CallSequencer {
         private final CallTimeouts timeouts;
         private final StepQueue.Step submission;
         private final StepQueue.Step result;
+        private final CompletableFuture<Boolean> nextCallAdded;
 
-        private Ticket(CallTimeouts timeouts, StepQueue.Step submission, StepQueue.Step result) {
+        private Ticket(
+                CallTimeouts timeouts,
+                StepQueue.Step submission,
+                StepQueue.Step result,
+                CompletableFuture<Boolean> nextCallAdded) {
+            this.nextCallAdded = nextCallAdded;
             this.timeouts = timeouts;
             this.submission = submission;
             this.result = result;
@@ -32,13 +44,30 @@ public final class CallSequencer {
 
         /** Runs {@code submitter}, which must submit all of the call's commands before it returns, after the earlier calls' own. */
         public <T> CompletableFuture<T> submitInOrder(Supplier<CompletableFuture<T>> submitter) {
-            return timeouts.limitWait(submission.predecessorsDone).thenCompose(_ -> {
+            return waitForEarlierSubmissions().thenCompose(_ -> {
                 try {
                     return submitter.get();
                 } finally {
                     submission.markDone();
                 }
             });
+        }
+
+        public CompletableFuture<Boolean> waitForEarlierSubmissions() {
+            return timeouts.limitWait(submission.predecessorsDone);
+        }
+
+        /**
+         * Runs a read that delays no other call. The result is empty if another call is pending or is added before the reply,
+         * and if the read fails or times out.
+         */
+        public <T> CompletableFuture<Optional<T>> tryRead(Supplier<CompletableFuture<Optional<T>>> reader) {
+            if (!hasEarlierResults() || nextCallAdded.isDone()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            CompletableFuture<Optional<T>> abandoned = nextCallAdded.thenApply(_ -> Optional.empty());
+            return timeouts.limitWait(reader.get().applyToEither(abandoned, value -> value))
+                    .exceptionally(_ -> Optional.empty());
         }
 
         public boolean hasEarlierResults() {

@@ -116,6 +116,52 @@ class CallEffectTest {
         assertThat(connection.readStatuses(4)).containsExactly(200, 400, 400, 200);
     }
 
+    @Test
+    void cancelsAnOrderWhoseReadIsRateLimited() throws IOException {
+        sendCall("POST", "v1/order", ORDER + "here");
+        orders.addOrder(1, "elsewhere", 5, 0);
+        fixture.shard.isReadRateLimited = true;
+
+        assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=2").status())
+                .isEqualTo(200);
+        assertThat(orders.effects).containsExactly("place here", "cancel elsewhere");
+    }
+
+    @Test
+    void refusesNoCallAfterPipelinedCancelsOfUnknownOrders() throws IOException {
+        int cancelCount = 40;
+        sendCall("POST", "v1/order", ORDER + "first");
+        fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
+
+        for (int index = 0; index < cancelCount; index++) {
+            connection.sendRequests(fixture.signRequest("DELETE", "v1/order", "symbol=M1&orderId=" + (100 + index)));
+        }
+        connection.sendRequests(fixture.signRequest("POST", "v1/order", ORDER + "last"));
+
+        assertThat(connection.readStatuses(cancelCount)).containsOnly(400);
+        assertThat(connection.readStatuses(1)).containsExactly(200);
+    }
+
+    @Test
+    void cancelsAnOrderAfterADuplicateOfItsIdInAnotherMarket() throws IOException {
+        orders.addOrder(2, "a", 5, 0);
+        fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
+
+        connection.sendRequests(
+                fixture.signRequest("POST", "v1/order", ORDER + "a"),
+                fixture.signRequest("DELETE", "v1/order", "symbol=M2&origClientOrderId=a"));
+
+        assertThat(connection.readStatuses(2)).containsExactly(400, 200);
+    }
+
+    @Test
+    void ignoresAnUnsupportedParameterThatIsEmpty() throws IOException {
+        assertThat(sendCall("POST", "v1/order", ORDER + "a&callbackRate=").status())
+                .isEqualTo(200);
+        assertThat(sendCall("POST", "v1/order", ORDER + "b&callbackRate=1").getCode())
+                .isEqualTo(ApiException.UNREAD_PARAMETER);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"stopPrice=8", "priceMatch=QUEUE"})
     void refusesAnAmendOfATermThatCannotChange(String term) throws IOException {
@@ -157,6 +203,18 @@ class CallEffectTest {
         sendCall("DELETE", "v1/order", "symbol=M2&orderId=1");
 
         assertThat(orders.effects).as("effects on the order of another market").isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
+    void checksTheMarketOfAnOrderWhoseReadFails() throws IOException {
+        sendCall("POST", "v1/order", ORDER + "here");
+        orders.addOrder(1, "elsewhere", 5, 0);
+        fixture.shard.isReadRateLimited = true;
+
+        sendCall("DELETE", "v1/order", "symbol=M2&orderId=2");
+
+        assertThat(orders.effects).as("effects on the order of another market").containsExactly("place here");
     }
 
     private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {

@@ -78,6 +78,7 @@ final class ScriptedShard implements LinkListener {
     volatile boolean isFeedFrozen;
 
     volatile boolean hasReadScope = true;
+    volatile boolean isReadRateLimited;
 
     private final Map<FeedKind, Link> linksByFeed = new HashMap<>();
     private final MessageWriter writer = new MessageWriter();
@@ -221,10 +222,11 @@ final class ScriptedShard implements LinkListener {
     }
 
     private void answerRead(Link link, ReadDecoder read) {
-        if (isCutOff) {
+        if (isCutOff || isReadRateLimited) {
+            RefusalReason reason = isCutOff ? RefusalReason.NO_MAJORITY : RefusalReason.RATE_LIMITED;
             send(
                     link,
-                    writer.begin(new ReadRefusedEncoder()).readId(read.readId()).reason(RefusalReason.NO_MAJORITY));
+                    writer.begin(new ReadRefusedEncoder()).readId(read.readId()).reason(reason));
             return;
         }
         sequence += isFeedFrozen ? 1 : 0;
