@@ -1,14 +1,23 @@
 package com.lucerna.exchange.launcher.provision;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.LocalCluster;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +42,57 @@ class DeploymentBuilderTest {
 
         assertThat(measureLogBytes(deployment, 1)).isGreaterThanOrEqualTo(PREALLOCATED_BYTES);
         assertThat(deployment.getKeyDirectory("operator-2-0")).doesNotExist();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operations-03", message = "the generations in use")
+    void failedRetirementDoesNotRetireAFutureGeneration(@TempDir Path directory) {
+        Deployment deployment = createLocalDeployment(directory);
+        var cluster = new LocalCluster(deployment, /* isDetached= */ false);
+        assertThatThrownBy(() -> cluster.retireGeneration(2)).isInstanceOf(UserInputException.class);
+
+        addLocalGeneration(deployment, new LocalProvisioner());
+
+        assertThat(cluster.listGenerations()).as("the generations in use").containsExactly(1, 2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operations-04", message = "keys/operator-2-0/tls-key.pem")
+    void addsAGenerationAfterAnInterruptedAttempt(@TempDir Path directory) {
+        Deployment deployment = createLocalDeployment(directory);
+        var delegate = new LocalProvisioner();
+        var interruptedProvisioner = (Provisioner) Proxy.newProxyInstance(
+                Provisioner.class.getClassLoader(), new Class<?>[] {Provisioner.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(delegate, arguments);
+                    if (method.getName().equals("provisionNode")) {
+                        throw new CancellationException("interrupted after the first operator");
+                    }
+                    return result;
+                });
+        assertThatThrownBy(() -> addLocalGeneration(deployment, interruptedProvisioner))
+                .isInstanceOf(CancellationException.class);
+
+        assertThatCode(() -> addLocalGeneration(deployment, new LocalProvisioner()))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "reports-11", message = "the error for the [registry] table")
+    void refusesASettingsTableThatNoServerReads(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("settings.toml"), "[registry]\nfaucet = false\n");
+
+        assertThat(catchThrowable(() -> createLocalDeployment(directory)))
+                .as("the error for the [registry] table")
+                .isInstanceOf(UserInputException.class);
+    }
+
+    private static Deployment createLocalDeployment(Path directory) {
+        return DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+    }
+
+    private static void addLocalGeneration(Deployment deployment, Provisioner provisioner) {
+        DeploymentBuilder.addGeneration(
+                deployment, Collections.nCopies(3, DeploymentPlan.LOOPBACK), 1, RulesVersion.CURRENT, provisioner);
     }
 
     private static long measureLogBytes(Deployment deployment, int generation) throws IOException {

@@ -2,9 +2,13 @@ package com.lucerna.exchange.launcher.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.client.MarketParameters;
+import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.config.ClusterConfig;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.status.TradingStatus.State;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -40,12 +44,15 @@ class ExchangeStatusTest {
     }
 
     private TradingStatus getTradingStatus() {
+        return ExchangeStatus.fromReports(createReport(), List.of(), null).trading();
+    }
+
+    private ClusterReport createReport() {
         List<Node> nodes = Stream.concat(
                         IntStream.range(0, 6).mapToObj(index -> Node.ofOperator(1 + index / 3, index % 3)),
                         Stream.of(Node.ofGateway(0)))
                 .toList();
-        var report = new ClusterReport(List.of(createCluster(1), createCluster(2)), nodes, statuses);
-        return ExchangeStatus.fromReports(report, List.of(), null).trading();
+        return new ClusterReport(List.of(createCluster(1), createCluster(2)), nodes, statuses);
     }
 
     @Test
@@ -82,5 +89,24 @@ class ExchangeStatusTest {
         addOperator("RETIRED");
         assertThat(getTradingStatus())
                 .isEqualTo(new TradingStatus(State.STOPPED, "Cluster 2 has no majority: 0 of 3 operators can vote."));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "console-01-to-09", message = "a restricted state or an alarm")
+    void reportsAMarketWithoutAMarkPrice() {
+        addGateway(true);
+        addOperator("LEADER");
+        var parameters =
+                new MarketParameters(1, "TEST-USD", 1, 1, 0, 0, 0, 0, 0, 0, 0, 500, 0, 1, 1, 0, 0, 0, 1, List.of());
+        var market = new MarketState(parameters, MarketMode.OPEN, 1, 0, 0, 0, 0, 0, 0, 0, 0);
+
+        ExchangeStatus status =
+                ExchangeStatus.fromReports(createReport(), List.of(), new MarketReport(1000, List.of(market)));
+
+        assertThat(status.trading().state() != State.RUNNING
+                        || status.alarms().stream()
+                                .anyMatch(alarm -> alarm.toString().contains("TEST-USD")))
+                .as("a restricted state or an alarm in %s", status)
+                .isTrue();
     }
 }

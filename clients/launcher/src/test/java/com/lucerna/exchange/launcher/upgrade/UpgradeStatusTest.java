@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.upgrade.UpgradeStatus.Stage;
 import com.lucerna.exchange.operator.OperatorReport;
 import java.util.Collections;
@@ -50,10 +51,23 @@ class UpgradeStatusTest {
                 .isEqualTo(Stage.AWAITING_GATEWAYS);
     }
 
-    private static UpgradeStatus getStatus(String blueHandoffFields, long greenTimeMs, String greenHandoffFields) {
+    @Test
+    @ExpectedFailure(bug = "console-01-to-09", message = "the stage without any report")
+    void doesNotReturnToLoadingWhenNoOperatorAnswers() {
+        assertThat(UpgradeStatus.fromReports(createCandidate(), List.of(), List.of())
+                        .stage())
+                .as("the stage without any report")
+                .isNotEqualTo(Stage.LOADING);
+    }
+
+    private static ClusterConfig createCandidate() {
         var operator = new ClusterConfig.OperatorConfig("localhost", 1, 2, 3, 4, 5, "00".repeat(32));
+        return new ClusterConfig(1, 3, 1, RulesVersion.CURRENT, 100, Collections.nCopies(3, operator));
+    }
+
+    private static UpgradeStatus getStatus(String blueHandoffFields, long greenTimeMs, String greenHandoffFields) {
         return UpgradeStatus.fromReports(
-                new ClusterConfig(1, 3, 1, RulesVersion.CURRENT, 100, Collections.nCopies(3, operator)),
+                createCandidate(),
                 List.of(createLeaderReport(TIME_MS, blueHandoffFields)),
                 List.of(createLeaderReport(greenTimeMs, greenHandoffFields)));
     }

@@ -9,8 +9,10 @@ import com.lucerna.exchange.archive.log.TestEntries;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.FrameWriter;
+import com.lucerna.exchange.operator.state.EntryKind;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
@@ -36,11 +38,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two clusters of three mock operators, of which operator 0 leads. Only one operator answers export requests. */
+/** Clusters of three mock operators, of which operator 0 leads. Only one operator answers export requests. */
 class LogCopierTest {
     private static final long ARCHIVED_POSITION = 10;
     private static final long LAST_POSITION = 20;
@@ -51,6 +54,7 @@ class LogCopierTest {
     private record Event(long dueMs, Runnable action) {}
 
     private final List<Event> events = new ArrayList<>();
+    private final List<Integer> connectedPorts = new ArrayList<>();
     private long nowMs;
     private int exportingPort;
     private long replyDelayMs;
@@ -64,15 +68,7 @@ class LogCopierTest {
         try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
             TestEntries.appendEntries(writer, 1, ARCHIVED_POSITION);
             writer.startSync();
-            var copier = new LogCopier(
-                    log,
-                    writer,
-                    createClusterFinder(),
-                    new MockNetwork(),
-                    () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
-                    ArchiveSettings.DEFAULTS,
-                    () -> 0,
-                    () -> {});
+            LogCopier copier = createCopier(log, writer, 2);
             for (; nowMs < 60_000 && log.getLastPosition() < LAST_POSITION; nowMs += 10) {
                 copier.doWork();
             }
@@ -80,11 +76,44 @@ class LogCopierTest {
         assertThat(log.getLastPosition()).isEqualTo(LAST_POSITION);
     }
 
+    @Test
+    @ExpectedFailure(bug = "handoff-03", message = "the ports of the operators that get reports")
+    void reportsToTheSourceClusterAcrossAnAbandonedGeneration() throws IOException {
+        var log = new ArchivedLog(Files.createDirectory(directory.resolve("log")));
+        try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
+            var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
+            LogEntry.putHeader(buffer, 0, EntryKind.BATCH, 3, 1, 1);
+            writer.appendEntry(new LogEntry().wrap(buffer, 0, buffer.capacity()));
+            writer.startSync();
+            LogCopier copier = createCopier(log, writer, 3);
+            for (; nowMs < 5_000; nowMs += 10) {
+                copier.doWork();
+            }
+        }
+        assertThat(connectedPorts).contains(getPeerPort(3, 0));
+        assertThat(connectedPorts)
+                .as("the ports of the operators that get reports")
+                .contains(getPeerPort(1, 0));
+    }
+
+    private LogCopier createCopier(ArchivedLog log, LogWriter writer, int generationCount) {
+        return new LogCopier(
+                log,
+                writer,
+                createClusterFinder(generationCount),
+                new MockNetwork(),
+                () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
+                ArchiveSettings.DEFAULTS,
+                () -> 0,
+                () -> {});
+    }
+
     private static int getPeerPort(int generation, int operatorId) {
         return 100 * generation + operatorId;
     }
 
-    private ClusterFinder createClusterFinder() {
+    /** Every later generation takes over from generation 1. */
+    private ClusterFinder createClusterFinder(int generationCount) {
         String key = "00".repeat(32);
         var deployment = new Deployment(
                 directory,
@@ -95,12 +124,12 @@ class LogCopierTest {
                         60_000,
                         new ExchangeConfig.RegistryConfig("127.0.0.1", 1, 2, false),
                         List.of(new ExchangeConfig.GatewayConfig("127.0.0.1", 3, 4, 5, 1))));
-        for (int generation : List.of(1, 2)) {
+        for (int generation : IntStream.rangeClosed(1, generationCount).toArray()) {
             List<ClusterConfig.OperatorConfig> operators = IntStream.range(0, 3)
                     .mapToObj(id -> new ClusterConfig.OperatorConfig(
                             "127.0.0.1", getPeerPort(generation, id), 6, 7, 8, 9, ("0" + id).repeat(32)))
                     .toList();
-            deployment.saveCluster(new ClusterConfig(1, generation, generation - 1, 1, 100, operators));
+            deployment.saveCluster(new ClusterConfig(1, generation, generation == 1 ? 0 : 1, 1, 100, operators));
         }
         var finder = new ClusterFinder(deployment, createProxy(Registry.class, (_, _, _) -> {
             throw new RegistryUnavailableException("the test has no registry");
@@ -121,6 +150,7 @@ class LogCopierTest {
 
         @Override
         public Link connect(InetSocketAddress address, LinkKind kind, LinkListener listener) {
+            connectedPorts.add(address.getPort());
             var operator = new MockOperator(address.getPort(), listener);
             events.add(new Event(nowMs, () -> {
                 listener.onOpen(operator.archiveEnd);

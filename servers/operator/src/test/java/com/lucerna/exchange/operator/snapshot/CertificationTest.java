@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
@@ -248,5 +249,23 @@ class CertificationTest {
         nowNs.set(TimeUnit.SECONDS.toNanos(1));
         poller.doWork();
         assertThat(poller.getPendingAnnouncement().announcementId()).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "handoff-04", message = "the damaged files after the restart")
+    void restartAfterAHandoffReportsNoDamage() {
+        cluster.announceHandoff(5, 2);
+        cluster.completeEpoch(1);
+        cluster.startGeneration(2).forEach(successor -> successor.saveStateOfGeneration(2, 2, 2));
+        cluster.runFor(3000);
+        assertThat(node.getStatus().registeredEpoch()).isEqualTo(2);
+        assertThat(node.getStatus().damagedFiles()).isEmpty();
+
+        node.restartAgent();
+        cluster.runFor(1000);
+
+        assertThat(node.getStatus().damagedFiles())
+                .as("the damaged files after the restart")
+                .isEmpty();
     }
 }

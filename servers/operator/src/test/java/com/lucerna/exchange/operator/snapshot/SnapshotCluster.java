@@ -105,9 +105,13 @@ final class SnapshotCluster implements AutoCloseable {
 
         /** Saves the state with {@code seed} as {@code epoch} of the first generation, at log index 100 * epoch. */
         SyntheticState saveState(int epoch, long seed, String... violations) {
+            return saveStateOfGeneration(1, epoch, seed, violations);
+        }
+
+        SyntheticState saveStateOfGeneration(int activeGeneration, int epoch, long seed, String... violations) {
             var state = new SyntheticState(seed, epoch, List.of(violations));
-            agent.saveSnapshot(
-                    new FrozenEpoch(new LogAddress(generation, 100L * epoch, 1), createClusterChunk(epoch), state));
+            agent.saveSnapshot(new FrozenEpoch(
+                    new LogAddress(generation, 100L * epoch, 1), createClusterChunk(activeGeneration, epoch), state));
             return state;
         }
 
@@ -193,11 +197,11 @@ final class SnapshotCluster implements AutoCloseable {
     }
 
     /** Returns the state after {@code epoch} entries that each end an epoch, so that the position equals the epoch. */
-    private static ClusterChunk createClusterChunk(int epoch) {
-        ClusterState state = ClusterState.createGenesis(1, 1);
+    private static ClusterChunk createClusterChunk(int generation, int epoch) {
+        ClusterState state = ClusterState.createGenesis(generation, 1);
         var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES]);
         for (long position = 1; position <= epoch; position++) {
-            LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, 1, position, position * 1000);
+            LogEntry.putHeader(buffer, 0, EntryKind.EPOCH_END, generation, position, position * 1000);
             state.applyEntry(new LogEntry().wrap(buffer, 0, LogEntry.HEADER_BYTES));
         }
         return new ClusterChunk(state, new byte[OutputChain.HASH_BYTES]);

@@ -1,0 +1,15 @@
+# operations-06: A rolling restart stops the only running gateway
+
+State: open.
+
+**Found by** an independent model tester.
+
+**Symptom.** With gateway 1 down, `upgrade run` stops gateway 0 first. The tester's client had no acknowledgment for 3.5 to 4.9 s
+on an overloaded host.
+
+**Cause.** `UpgradeCommand` counts configured gateways instead of running ones, and `Upgrade.restartGatewaysOnly` goes by index
+without checking that another is ready. reports-08 is the same loop in another command.
+
+No fix has been tried yet.
+
+**Test.** `AdministratorCommandTest.rollingRestartsKeepOneGatewayRunning` is an expected failure.

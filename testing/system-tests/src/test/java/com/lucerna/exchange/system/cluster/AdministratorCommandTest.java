@@ -1,0 +1,116 @@
+package com.lucerna.exchange.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.console.ConsoleServer;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.lucerna.exchange.system.settlement.CommandRun;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands on an exchange whose first epoch outlasts the test. */
+final class AdministratorCommandTest {
+    private static final long EPOCH_LENGTH_MS = 86_400_000;
+
+    @TempDir
+    Path directory;
+
+    private TestExchange exchange;
+    private LocalCluster cluster;
+    private Deployment deployment;
+
+    @BeforeEach
+    void createExchange() {
+        exchange = new TestExchange(directory.resolve("exchange"), EPOCH_LENGTH_MS);
+        cluster = exchange.getCluster();
+        deployment = exchange.getDeployment();
+    }
+
+    @AfterEach
+    void stopExchange() {
+        exchange.close();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operations-06", message = "whether the upgrade and the command keep a gateway running")
+    void rollingRestartsKeepOneGatewayRunning() {
+        cluster.start();
+
+        boolean isUpgradeSafe =
+                keepsOneGatewayRunning(() -> new Upgrade(cluster).restartGateways(JavaLauncher.forThisBuild()));
+        boolean isCommandSafe = keepsOneGatewayRunning(
+                () -> CommandRun.runCommand(deployment.directory(), "cluster", "restart-gateways")
+                        .expectSuccess());
+
+        assertThat(List.of(isUpgradeSafe, isCommandSafe))
+                .as("whether the upgrade and the command keep a gateway running")
+                .containsOnly(true);
+    }
+
+    /** Kills gateway 1, and returns whether {@code restart} keeps gateway 0 or starts gateway 1 before replacing it. */
+    private boolean keepsOneGatewayRunning(Runnable restart) {
+        cluster.killNode(Node.ofGateway(1));
+        ProcessHandle survivor = cluster.findProcess(Node.ofGateway(0)).orElseThrow();
+        restart.run();
+        return survivor.isAlive() || getGatewayStartTime(1).isBefore(getGatewayStartTime(0));
+    }
+
+    private Instant getGatewayStartTime(int gatewayIndex) {
+        return cluster.findProcess(Node.ofGateway(gatewayIndex))
+                .flatMap(process -> process.info().startInstant())
+                .orElseThrow();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb27", message = "the refusal of the revoked key")
+    void revokedKeyStaysRevokedAfterARestore() {
+        int keyId;
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            keyId = trader.getAccount().accountId();
+        }
+        Path backup = directory.resolve("backup");
+        CommandRun.runCommand(
+                        deployment.directory(),
+                        "backup",
+                        cluster.waitForLeader().getName(),
+                        backup)
+                .expectSuccess();
+        exchange.administer(new AdminCommands().revokeKey(keyId));
+        cluster.listOperators().forEach(cluster::killNode);
+        Node.listGateways(deployment).forEach(cluster::killNode);
+
+        CommandRun.runCommand(deployment.directory(), "restore", backup, "--accept-loss")
+                .expectSuccess();
+        cluster.start();
+
+        assertThat(catchThrowable(() -> {
+                    try (ExchangeClient trader = exchange.connectClient(keyId)) {
+                        assertThat(trader.getAccount().accountId()).isEqualTo(keyId);
+                    }
+                }))
+                .as("the refusal of the revoked key")
+                .isInstanceOf(ExchangeException.class);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "console-01-to-09", message = "port out of range")
+    void consoleRefusesAnInvalidPortAsUserInput() {
+        assertThat(catchThrowable(() -> new ConsoleServer(cluster, 70_000).close()))
+                .isInstanceOf(UserInputException.class);
+    }
+}

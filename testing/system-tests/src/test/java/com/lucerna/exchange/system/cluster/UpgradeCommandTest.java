@@ -1,0 +1,91 @@
+package com.lucerna.exchange.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.AdminCommands;
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.JavaLauncher;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.lucerna.exchange.launcher.upgrade.UpgradeRun;
+import com.lucerna.exchange.system.settlement.CommandRun;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code upgrade run} does besides the handoff. */
+final class UpgradeCommandTest {
+    private static final long EPOCH_LENGTH_MS = 1_000;
+    private static final long LONG_EPOCH_LENGTH_MS = 3_600_000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    @ExpectedFailure(bug = "operations-07", message = "the announcement after the abort")
+    void endsAfterTheAdministratorAborts() {
+        try (var exchange = new TestExchange(directory, EPOCH_LENGTH_MS)) {
+            LocalCluster cluster = exchange.start().getCluster();
+            var upgrade = new Upgrade(cluster);
+            var isAborted = new AtomicBoolean();
+            Consumer<String> progressListener = line -> {
+                if (isAborted.get()) {
+                    assertThat(upgrade.findPendingAnnouncement())
+                            .as("the announcement after the abort")
+                            .isEmpty();
+                } else if (line.contains(": READY")) {
+                    postponeEpochEnd(exchange, upgrade);
+                } else if (line.contains(": ANNOUNCED")) {
+                    upgrade.abort();
+                    isAborted.set(true);
+                }
+            };
+
+            try {
+                new UpgradeRun(cluster, TestExchange.TIMEOUT.multipliedBy(2), progressListener)
+                        .upgradeOperators(3, JavaLauncher.forThisBuild(), RulesVersion.CURRENT);
+            } catch (UserInputException exception) {
+                assertThat(isAborted).as("isAborted at %s", exception).isTrue();
+            }
+            assertThat(upgrade.findActiveGeneration()).isOne();
+        }
+    }
+
+    /** Keeps the handoff from racing with the abort. An anchor within the present epoch would end that epoch. */
+    private static void postponeEpochEnd(TestExchange exchange, Upgrade upgrade) {
+        long anchorTimeMs = System.currentTimeMillis() - LONG_EPOCH_LENGTH_MS / 4;
+        exchange.administer(new AdminCommands().setEpochSchedule(anchorTimeMs, LONG_EPOCH_LENGTH_MS));
+        Waits.waitUntil(
+                "the long epoch has begun",
+                TestExchange.TIMEOUT,
+                () -> upgrade.getStatus(2).epochRemainingMs() > LONG_EPOCH_LENGTH_MS / 2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-money-04", message = "the archive's process id after the upgrade")
+    void restartsTheArchiveOfADeploymentWithOneGateway() {
+        Deployment deployment =
+                DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, EPOCH_LENGTH_MS));
+        Node archive = Node.ofArchive(DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK));
+        try (var cluster = new LocalCluster(deployment, /* isDetached= */ false)) {
+            long oldProcessId =
+                    cluster.start().findProcess(archive).orElseThrow().pid();
+
+            CommandRun.runCommand(directory, "upgrade", "run", "--timeout-s", 180)
+                    .expectSuccess();
+
+            assertThat(cluster.findProcess(archive).orElseThrow().pid())
+                    .as("the archive's process id after the upgrade")
+                    .isNotEqualTo(oldProcessId);
+        }
+    }
+}
