@@ -30,7 +30,6 @@ public final class LogWriter implements AutoCloseable {
     private final Path openPath;
     private final long maxSegmentBytes;
     private final Executor syncExecutor;
-    private final long damagedPosition;
     private final EntryRun blockEntries = new EntryRun();
     private @Nullable SegmentFile file;
     private @Nullable Segment openSegment;
@@ -44,7 +43,7 @@ public final class LogWriter implements AutoCloseable {
         this.maxSegmentBytes = maxSegmentBytes;
         this.syncExecutor = syncExecutor;
         openPath = log.getDirectory().resolve(Segment.OPEN_NAME);
-        damagedPosition = OpenSegmentRepair.sealOpenFile(log);
+        OpenSegmentRepair.sealOpenFile(log);
         durablePosition = log.getLastPosition();
     }
 
@@ -88,9 +87,14 @@ public final class LogWriter implements AutoCloseable {
         return durablePosition;
     }
 
-    /** Returns the first position of the first hole that this start made for damaged blocks, or 0. */
+    /** Returns the first position of the first hole that a start made for damaged blocks, or 0. */
     public long getDamagedPosition() {
-        return damagedPosition;
+        return OpenSegmentRepair.readDamagedPosition(log);
+    }
+
+    /** Records that the damaged blocks are being copied again, or cannot be. */
+    public void clearDamagedPosition() {
+        DurableFiles.deleteFile(OpenSegmentRepair.getDamageFile(log));
     }
 
     /** Removes the entries from {@code position} on. Their segments stay in the subdirectory {@code abandoned}. */

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.archive.log;
 
 import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.TomlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,10 +20,18 @@ final class OpenSegmentRepair {
 
     private OpenSegmentRepair() {}
 
-    /** Returns the first position that damage has removed before an intact block, or 0. */
-    static long sealOpenFile(ArchivedLog log) throws IOException {
+    /** Returns the first position that damage has removed before an intact block and that awaits its repair, or 0. */
+    static long readDamagedPosition(ArchivedLog log) {
+        Path file = getDamageFile(log);
+        return Files.exists(file) ? Long.parseLong(TomlFiles.readText(file)) : 0;
+    }
+
+    static Path getDamageFile(ArchivedLog log) {
+        return log.getDirectory().resolve("damaged-from");
+    }
+
+    static void sealOpenFile(ArchivedLog log) throws IOException {
         Path openPath = log.getDirectory().resolve(Segment.OPEN_NAME);
-        long damagedPosition = 0;
         while (Files.exists(openPath) || reopenDamagedSegment(log, openPath)) {
             List<Segment> runs = Segment.scanValidRuns(openPath);
             runs.forEach(log::removeSegment);
@@ -30,8 +39,11 @@ final class OpenSegmentRepair {
             long validBytes = 0;
             for (Segment run : runs) {
                 long startOffset = copyRun(run, log.getDirectory().resolve("sealing.tmp"));
-                if (startOffset != expectedOffset && damagedPosition == 0) {
-                    damagedPosition = log.findLastPositionBefore(run.range().firstPosition()) + 1;
+                if (startOffset != expectedOffset && readDamagedPosition(log) == 0) {
+                    DurableFiles.replaceFile(
+                            getDamageFile(log),
+                            Long.toString(log.findLastPositionBefore(run.range().firstPosition()) + 1),
+                            DurableFiles.Access.PUBLIC);
                 }
                 var copy = new Segment(openPath, run.range(), run.sizeBytes() - startOffset).toSealed();
                 log.renameSegment(log.getDirectory().resolve("sealing.tmp"), copy);
@@ -49,7 +61,6 @@ final class OpenSegmentRepair {
             DurableFiles.deleteFile(openPath);
         }
         log.resetEnd();
-        return damagedPosition;
     }
 
     /** The copy of the log continues from the last entry, which must therefore be readable. */

@@ -96,7 +96,12 @@ final class EntryMerger {
         writer.truncateLog(position);
         cursor.close();
         cursor = new LogCursor(log);
+        endRepair();
+    }
+
+    private void endRepair() {
         repairPosition = 0;
+        writer.clearDamagedPosition();
     }
 
     /** Returns the position through which the operators need not keep their log. */
@@ -144,7 +149,7 @@ final class EntryMerger {
         } else if (conflictPosition != 0 || history.isReplaced()) {
             unconfirmedPosition = conflictPosition != 0 ? conflictPosition - 1 : log.getLastPosition();
         } else if (repairPosition != 0) {
-            repairPosition = 0;
+            endRepair();
         } else if (checkpointPosition >= position) {
             resumePosition = checkpointPosition + 1;
             LOGGER.warn(

@@ -66,6 +66,8 @@ class EntryMergerTest {
         byte[] content = Files.readAllBytes(directory.resolve("open.log"));
         content[content.length / 3] ^= 1;
         Files.write(directory.resolve("open.log"), content);
+        // A start that ends before it has reached an operator.
+        new LogWriter(new ArchivedLog(directory), Long.MAX_VALUE, Runnable::run).close();
 
         List<Long> numbers = followCluster(121, prunedPosition);
 
