@@ -2,7 +2,6 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.BookReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
@@ -36,6 +35,8 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limits and the slice sizes that bound the work of a batch. */
 final class LimitsTest extends ScenarioSupport {
@@ -156,9 +157,10 @@ final class LimitsTest extends ScenarioSupport {
         }
     }
 
-    @Test
-    void keyHasAtMost256SessionsWhoseTimersFireInSlicesUnderRulesVersion3() {
-        executor.setRulesVersion(RulesVersion.V3);
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @CsvSource({"3, 7", "4, 0"})
+    void keyHasAtMost256SessionsWhoseTimersFireInSlicesOnlyUnderRulesVersion3(int rulesVersion, int sliceCount) {
+        executor.setRulesVersion(rulesVersion);
         createAmpleTraders(A);
         driver.takeOutputs();
         driver.executeInputs(IntStream.rangeClosed(1, 256)
@@ -172,7 +174,7 @@ final class LimitsTest extends ScenarioSupport {
 
         driver.executeInputs(Inputs.encodeShardLost(0));
         driver.advanceTime(750);
-        assertThat(driver.drainPendingWork()).isEqualTo(7);
+        assertThat(driver.drainPendingWork()).isEqualTo(sliceCount);
     }
 
     @Test

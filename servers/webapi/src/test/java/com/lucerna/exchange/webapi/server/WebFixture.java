@@ -10,6 +10,7 @@ import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.transport.EpollNetwork;
+import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.transport.TlsCredentials;
@@ -43,7 +44,7 @@ import org.agrona.concurrent.EpochClock;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed poll shows as a missing reply.
 final class WebFixture implements AutoCloseable {
     static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
-    private static final byte[] MASTER_SECRET = new byte[32];
+    static final byte[] MASTER_SECRET = new byte[32];
     static final ApiKey KEY = ApiKey.derive(MASTER_SECRET, 7);
 
     /** The terms of a buy order that {@link ScriptedOrders} can hold, up to its client order id. */
@@ -62,12 +63,17 @@ final class WebFixture implements AutoCloseable {
     }
 
     WebFixture(WebSettings settings) {
+        this(settings, null);
+    }
+
+    /** {@code otherShard} replaces the scripted one unless it is null. */
+    WebFixture(WebSettings settings, LinkListener otherShard) {
         var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
         PemCertificate identity =
                 AUTHORITY.issueCertificate(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0), List.of("127.0.0.1"));
         var network = new InProcessNetwork(
                 new EpollNetwork(new TlsCredentials(AUTHORITY.root().certificate(), identity)), () -> {});
-        network.listenInProcess(shard);
+        network.listenInProcess(otherShard == null ? shard : otherShard);
         shardThread.scheduleWithFixedDelay(network::poll, 0, 1, TimeUnit.MILLISECONDS);
         resources.add(network);
         resources.add(shardThread);

@@ -3,6 +3,9 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
+import com.lucerna.exchange.protocol.ApiKey;
+import com.lucerna.exchange.transport.Link;
+import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,16 +13,29 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The start and the limits of a web port. Its clock stands still, so all calls fall into one second. */
+/** A web port in front of a shard that never answers. Its clock stands still, so all calls fall into one second. */
 class WebServerTest {
     private static final int CONNECTIONS_PER_SECOND = 200;
     private static final int TIMEOUT_MS = 60_000;
+    private static final ApiKey KEY = ApiKey.derive(WebFixture.MASTER_SECRET, 999_999_999);
 
-    private final WebFixture fixture =
-            new WebFixture(new WebSettings(true, "USDT", 1, 1, 1_000, CONNECTIONS_PER_SECOND, 1, 100));
+    private static final class SilentShard implements LinkListener {
+        @Override
+        public void onOpen(Link link) {}
+
+        @Override
+        public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {}
+
+        @Override
+        public void onClose(Link link, String reason) {}
+    }
+
+    private final WebFixture fixture = new WebFixture(
+            new WebSettings(true, "USDT", 1, 1, 1_000, CONNECTIONS_PER_SECOND, 1, 100), new SilentShard());
     private final WebServer server = fixture.server;
     private final List<AutoCloseable> resources = new ArrayList<>(List.of(fixture));
 
@@ -56,7 +72,7 @@ class WebServerTest {
         return WebWarmUp.sendCalls(
                 server.getAddress(),
                 AuthorityTrustManager.parse(WebFixture.AUTHORITY.root().certificate()),
-                WebFixture.KEY,
+                KEY,
                 TIMEOUT_MS);
     }
 }

@@ -111,7 +111,8 @@ class WithdrawalTest {
         Files.move(dataDirectory, directory.resolve("first-lost-registry"));
         trading.exchange.waitUntilRecovered();
         // The first claim after a start waits until the operators have confirmed the journal.
-        trading.runCommand("claim", "--account", accountId).expectSuccess();
+        assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
+                .contains("paid=0.000000");
         trading.cluster.listOperators().forEach(trading.cluster::killNode);
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
