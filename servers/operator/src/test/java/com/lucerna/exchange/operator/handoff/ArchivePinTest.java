@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,6 +99,19 @@ class ArchivePinTest {
         restartedPin.recordReport(100, 1, 30);
 
         assertThat(restartedPin.isPinning(8)).isFalse();
+    }
+
+    /** The operator of a new cluster or on an empty disk has no file, although another archive holds position 1. */
+    @Test
+    @ExpectedFailure(bug = "new-registry-07", message = "the pin of a new operator")
+    void newOperatorWaitsForTheCompleteArchive(@TempDir Path directory) {
+        new ArchiveExpectation(pin, directory, () -> true).updatePin();
+        pin.sampleState(2, 20, 0);
+        pin.sampleState(9, 90, SECOND_NS);
+
+        pin.recordReport(100, 80, 80);
+
+        assertThat(pin.isPinning(2)).as("the pin of a new operator").isTrue();
     }
 
     @Test

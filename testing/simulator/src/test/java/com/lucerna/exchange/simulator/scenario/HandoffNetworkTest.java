@@ -7,8 +7,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +71,30 @@ class HandoffNetworkTest {
             heal.run();
             upgrade.finish(true);
         });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-handoff-02", message = "active operators of green during the cuts")
+    void sealedGreenLeaderThatIsCutOffFromBlueHandsOver() {
+        var activeCount = new AtomicLong();
+        assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
+            Upgrade upgrade = runToCommit(simulation);
+            Runnable healBlue =
+                    simulation.injector.partitionHosts(upgrade.blue.listHosts(), simulation.listGatewayHosts());
+            Runnable healLeader = simulation.injector.partitionHosts(
+                    upgrade.blue.listHosts(),
+                    List.of(requireNonNull(upgrade.green.findLeader()).getHost()));
+            simulation.runForMs(3_000);
+
+            activeCount.set(upgrade.green
+                    .listReports()
+                    .filter(report -> report.isActiveCluster())
+                    .count());
+            healBlue.run();
+            healLeader.run();
+            upgrade.finish(upgrade.waitForOutcome());
+        });
+        assertThat(activeCount).as("active operators of green during the cuts").hasValue(3);
     }
 
     @Test
