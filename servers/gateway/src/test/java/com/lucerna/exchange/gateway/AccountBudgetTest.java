@@ -6,6 +6,7 @@ import static com.lucerna.exchange.gateway.TestMessages.REDUCE_ONLY_ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
@@ -73,6 +74,23 @@ class AccountBudgetTest {
                 .as("twice the rate limit, to within one timer interval")
                 .hasSizeBetween(198, 200);
         assertThat(heavy.takeReceived()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb19", message = "answers 1 s after a paced burst")
+    void pacedBurstIsAnsweredWithinOneSecondWithoutAMajority() {
+        for (int sequence = 1; sequence <= 1_000; sequence++) {
+            heavy.sendRequests(sequence, ORDER);
+        }
+        fixture.advance(400);
+        fixture.operators.forEach(operator -> operator.isFrozen = true);
+
+        fixture.advance(600);
+
+        long answerCount = heavy.takeReceived().stream()
+                .filter(frame -> frame.startsWith("unknown") || frame.startsWith("refused"))
+                .count();
+        assertThat(answerCount).as("answers 1 s after a paced burst").isEqualTo(1_000);
     }
 
     @Test

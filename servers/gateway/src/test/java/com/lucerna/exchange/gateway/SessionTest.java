@@ -6,6 +6,7 @@ import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static com.lucerna.exchange.gateway.TestMessages.encodeRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
@@ -282,6 +283,30 @@ class SessionTest {
 
         answerLogin(status, 1);
         assertThat(client.takeReceived()).containsExactly(expectedFrame);
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "clients-11-events-without-leader",
+            message = "events while no leader can report a revocation")
+    void holdsAccountEventsWhileNoLeaderIsReachable() {
+        fixture.accountId = TestFeedPort.MARKET_ID;
+        fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
+        TestClient client = fixture.logIn(1, 0);
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        fixture.advance(5);
+        assertThat(client.takeReceived()).containsExactly("ACCOUNT ACTIVE 1");
+        fixture.leader.isFrozen = true;
+        fixture.advance(3_000);
+        client.sendRequests(1, ORDER);
+        assertThat(client.takeReceived()).anyMatch(frame -> frame.contains("NO_MAJORITY"));
+
+        fixture.publishThrough(1);
+        fixture.advance(5);
+
+        assertThat(client.takeReceived())
+                .as("events while no leader can report a revocation")
+                .doesNotContain("event 1");
     }
 
     @Test

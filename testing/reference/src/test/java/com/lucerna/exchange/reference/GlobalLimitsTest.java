@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * The exchange-wide limits that bound the engine's tables, on the production engine alone. Two tests need 9 GiB and a
+ * The exchange-wide limits that bound the engine's tables, on the production engine alone. Three tests need 9 GiB and a
  * minute, so they run only with {@code -Dlucerna.fullSize=true}.
  */
 final class GlobalLimitsTest {
@@ -36,6 +37,7 @@ final class GlobalLimitsTest {
     private static final int FRAME_SIZE = Limits.MAX_COMMANDS_PER_FRAME;
     private static final int MAX_KEYS = 1 << 20;
     private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
+    private static final int DEFAULT_MAX_OPEN_ORDERS = 100_000;
     private static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
 
     private final ProductionExecutor executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
@@ -68,13 +70,7 @@ final class GlobalLimitsTest {
         market.maxPositionLots = 1 << 26;
         driver.administerExchange(market.encodeCommand(), Commands.encodeSetAccount(ACCOUNT_ID, 1 << 26, 0));
         driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 1L << 26)));
-        for (int firstTicks = 1; firstTicks <= MAX_PRICE_LEVELS; firstTicks += FRAME_SIZE) {
-            executeUnobserved(driver.encodeNextRequests(
-                    ACCOUNT_ID,
-                    IntStream.rangeClosed(firstTicks, Math.min(MAX_PRICE_LEVELS, firstTicks + FRAME_SIZE - 1))
-                            .mapToObj(GlobalLimitsTest::encodeBid)
-                            .toList()));
-        }
+        placeBids(ACCOUNT_ID, 1, MAX_PRICE_LEVELS);
         int unusedTicks = MAX_PRICE_LEVELS + 1;
 
         assertThat(executor.getEngine().getRestingOrderCount()).isEqualTo(MAX_PRICE_LEVELS);
@@ -113,6 +109,38 @@ final class GlobalLimitsTest {
                 .extracting(RequestsIgnoredOutputDecoder::reason)
                 .containsExactly(IgnoreReason.WINDOW_FULL);
         assertThat(Output.selectMessages(accepted, ResultDecoder.class)).hasSize(32);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
+    @ExpectedFailure(bug = "kb21", message = "the first order of an account")
+    void accountsWithDefaultLimitsLeavePriceLevelsForAnother() {
+        driver.createTrader(ACCOUNT_ID, 1L << 48);
+        var market = new MarketParameters(1);
+        market.tickSizeNanos = 1_000;
+        market.maxPositionLots = 1 << 26;
+        driver.administerExchange(market.encodeCommand());
+        driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 1L << 26)));
+        for (int baseTicks = 0; baseTicks < MAX_PRICE_LEVELS; baseTicks += DEFAULT_MAX_OPEN_ORDERS) {
+            int accountId = ACCOUNT_ID + 1 + baseTicks / DEFAULT_MAX_OPEN_ORDERS;
+            int lastTicks = Math.min(MAX_PRICE_LEVELS, baseTicks + DEFAULT_MAX_OPEN_ORDERS);
+            driver.createTrader(accountId, 1L << 48);
+            placeBids(accountId, baseTicks + 1, lastTicks);
+        }
+
+        assertThat(sendCommand(encodeBid(MAX_PRICE_LEVELS + 1)))
+                .as("the first order of an account")
+                .isEqualTo(ResultCode.OK);
+    }
+
+    private void placeBids(int accountId, int minTicks, int maxTicks) {
+        for (int firstTicks = minTicks; firstTicks <= maxTicks; firstTicks += FRAME_SIZE) {
+            executeUnobserved(driver.encodeNextRequests(
+                    accountId,
+                    IntStream.rangeClosed(firstTicks, Math.min(maxTicks, firstTicks + FRAME_SIZE - 1))
+                            .mapToObj(GlobalLimitsTest::encodeBid)
+                            .toList()));
+        }
     }
 
     private ResultCode sendCommand(EncodedMessage command) {

@@ -18,6 +18,7 @@ import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.simulator.engine.CheckedEngine;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
+import com.lucerna.exchange.simulator.engine.FailingEngine;
 import com.lucerna.exchange.simulator.engine.RepeatingEngine;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import com.lucerna.exchange.simulator.runtime.SimulatedDisk;
@@ -39,16 +40,17 @@ public final class OperatorServer extends Server {
     private static final int MAX_REGISTRY_CALL_NS = 20_000_000;
 
     private final OperatorSpec spec;
-    private final LogSettings logSettings;
     private final boolean hasTwinEngine;
 
     private final List<SimulatedDisk> disks;
+    private LogSettings logSettings;
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
     private long durableIndex;
     private long checkedCommitIndex;
     private long maxLogFreeBytes = Long.MAX_VALUE;
+    private long failingPosition = -1;
     private long extraLogSyncNs;
     private long extraSnapshotSyncNs;
     private @Nullable OperatorNode node;
@@ -144,7 +146,8 @@ public final class OperatorServer extends Server {
         Engine inner = environment.plantedBug() == PlantedBug.EXECUTE_RESEND_TWICE
                 ? new RepeatingEngine(productionEngine)
                 : productionEngine;
-        var checked = new CheckedEngine(inner, environment.executions(), hasTwinEngine);
+        var checked = new CheckedEngine(
+                new FailingEngine(inner, () -> failingPosition), environment.executions(), hasTwinEngine);
         engine = new DivergentEngine(checked);
         engine.setPendingDivergence(initialDivergence);
         return engine;
@@ -196,10 +199,10 @@ public final class OperatorServer extends Server {
         }
     }
 
-    /** Only an error of the log's disk may stop an operator. */
+    /** Only an error of the log's disk or an injected exception may stop an operator. */
     @Override
     boolean isFailureExpected(Throwable failure) {
-        return disks.getFirst().hasReportedError();
+        return disks.getFirst().hasReportedError() || failure instanceof FailingEngine.InjectedException;
     }
 
     /** Returns the operator's status, or null while it is down or paused. */
@@ -269,6 +272,31 @@ public final class OperatorServer extends Server {
     public Runnable limitLogSpace(long freeBytes) {
         maxLogFreeBytes = freeBytes;
         return () -> maxLogFreeBytes = Long.MAX_VALUE;
+    }
+
+    /** Reduces the log's volume to {@code capacityBytes} until the returned action runs. */
+    public Runnable limitLogVolume(long capacityBytes) {
+        return disks.getFirst().limitCapacity(capacityBytes);
+    }
+
+    public Runnable limitSnapshotVolume(long capacityBytes) {
+        return disks.getLast().limitCapacity(capacityBytes);
+    }
+
+    /** Sets {@code max_payload_bytes} for the next start. */
+    public void setMaxPayloadBytes(int maxPayloadBytes) {
+        logSettings = new LogSettings(
+                logSettings.segmentBytes(),
+                logSettings.maxBytes(),
+                logSettings.preallocatedBytes(),
+                logSettings.cacheBytes(),
+                maxPayloadBytes);
+    }
+
+    /** Makes every engine throw at the batch of {@code position} until the returned action runs. */
+    public Runnable failEngineAt(long position) {
+        failingPosition = position;
+        return () -> failingPosition = -1;
     }
 
     /** Wipes the log disk, and sometimes the snapshot disk too. */

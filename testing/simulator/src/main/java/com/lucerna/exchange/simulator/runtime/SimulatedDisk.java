@@ -32,6 +32,7 @@ public final class SimulatedDisk implements Volume {
     private final Consumer<ByteBuffer> writeObserver;
     private MemoryVolume content = new MemoryVolume(CAPACITY_BYTES);
     private PendingFault pendingFault = PendingFault.NONE;
+    private long capacityBytes = CAPACITY_BYTES;
     private boolean isFull;
     private boolean isDiscardingChanges;
     private boolean hasReportedError;
@@ -50,6 +51,12 @@ public final class SimulatedDisk implements Volume {
     /** While the disk is full, no file can grow. */
     public void setFull(boolean newIsFull) {
         isFull = newIsFull;
+    }
+
+    /** Reduces the volume to {@code newCapacityBytes} until the returned action runs. */
+    public Runnable limitCapacity(long newCapacityBytes) {
+        capacityBytes = newCapacityBytes;
+        return () -> capacityBytes = CAPACITY_BYTES;
     }
 
     /** Returns whether an operation has failed since {@link #clearReportedError()}. */
@@ -191,7 +198,7 @@ public final class SimulatedDisk implements Volume {
 
     @Override
     public long getFreeBytes() {
-        return isFull ? 0 : content.getFreeBytes();
+        return isFull ? 0 : Math.max(0, content.getFreeBytes() - (CAPACITY_BYTES - capacityBytes));
     }
 
     private final class SimulatedFile implements VolumeFile {
@@ -203,7 +210,8 @@ public final class SimulatedDisk implements Volume {
 
         @Override
         public void write(long position, ByteBuffer source) {
-            if (isFull && position + source.remaining() > file.getSizeBytes()) {
+            long growthBytes = position + source.remaining() - file.getSizeBytes();
+            if (growthBytes > 0 && growthBytes > getFreeBytes()) {
                 throw createError("No space left on device");
             }
             applyChange(() -> writeAndReport(position, source), () -> writeSomeSectors(position, source));

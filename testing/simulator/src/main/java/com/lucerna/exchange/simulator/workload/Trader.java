@@ -124,6 +124,14 @@ final class Trader implements SessionListener {
         return submitCommands();
     }
 
+    /** Places {@code orderCount} copies of {@code order} in one frame. */
+    void placeOrders(OrderRequest order, int orderCount) {
+        for (int count = 0; count < orderCount; count++) {
+            addOrder(order, checks.durability.createMarker(), _ -> {});
+        }
+        submitCommands();
+    }
+
     private void addOrder(OrderRequest order, String marker, LongConsumer handler) {
         commands.placeOrder(order.setClientOrderId(marker));
         handlers.add(result -> {

@@ -11,6 +11,7 @@ import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.ExchangeStatistics;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OrderBookReplica;
+import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.client.Queries;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.Scope;
@@ -244,6 +245,21 @@ public final class Workload {
             return orderIds.size() >= orderCount;
         });
         return orderIds;
+    }
+
+    /** Sends {@code orderCount} copies of {@code order} in one frame, without waiting for their results. */
+    public void sendOrders(int traderIndex, OrderRequest order, int orderCount) {
+        traders.get(traderIndex).placeOrders(order, orderCount);
+    }
+
+    /** Returns once the oracle's report of {@code priceTicks} for {@code marketId} is acknowledged. */
+    public void reportPrice(int marketId, long priceTicks) {
+        submitUntilAcknowledged(
+                oracle, () -> new Commands().reportPrices(new int[] {marketId}, new long[] {priceTicks}));
+    }
+
+    public AccountState readAccount(int traderIndex) {
+        return waitForReply(traders.get(traderIndex)::readAccount);
     }
 
     /** Sends one request that changes nothing, and returns the code of its result. */

@@ -41,6 +41,16 @@ final class Scripts {
         }
     }
 
+    /** Runs the current rules without a trace, so that a failed assertion of {@code script} keeps its own message. */
+    static void assertPassesUntraced(Shape shape, Consumer<Simulation> script) {
+        RunResult result = Simulation.runScript(1, shape, RulesVersion.CURRENT, PlantedBug.NONE, null, script);
+        assertThat(result.violations()).isEmpty();
+    }
+
+    static Shape createShape(long epochLengthMs, long logBudgetBytes) {
+        return new Shape(3, List.of(1, 2), epochLengthMs, 100_000, 300_000, logBudgetBytes, 20);
+    }
+
     static OperatorServer getLeader(Simulation simulation) {
         return requireNonNull(simulation.getActiveCluster().findLeader());
     }

@@ -1,0 +1,53 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
+import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import org.junit.jupiter.api.Test;
+
+/** One log entry must not stop a majority (P8). */
+class FatalInputTest {
+    @Test
+    @ExpectedFailure(bug = "core-07", message = "is outside [0, 8192]")
+    void fullFrameOfOrdersStopsNoOperatorWithASmallMaxPayload() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.getActiveCluster().getOperators().forEach(operator -> operator.setMaxPayloadBytes(8_192));
+            injectOnAll(simulation, OperatorServer::kill).run();
+            simulation.waitUntilHealthy();
+
+            simulation.workload.sendOrders(
+                    0, new OrderRequest().setLimit(1, Side.BUY, 9_900, 1), Limits.MAX_COMMANDS_PER_FRAME);
+            simulation.runForMs(1_000);
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb20", message = "acknowledgments after an exception in the engine")
+    void tradingResumesAfterAnExceptionInTheEngine() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            long position = getLeader(simulation).createReport().execution().position() + 10;
+            Runnable repair = injectOnAll(simulation, operator -> operator.failEngineAt(position));
+            simulation.runForMs(3_000);
+            AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+            long acknowledgedCount = gaps.getAcknowledgedCount();
+
+            simulation.runForMs(2_000);
+
+            assertThat(gaps.getAcknowledgedCount())
+                    .as("acknowledgments after an exception in the engine")
+                    .isGreaterThan(acknowledgedCount);
+            repair.run();
+        });
+    }
+}

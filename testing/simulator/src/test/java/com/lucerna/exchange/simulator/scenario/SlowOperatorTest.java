@@ -1,0 +1,79 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
+import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** All operators are up and connected, but some are or were slow (P8). */
+class SlowOperatorTest {
+    @Test
+    @ExpectedFailure(bug = "kb16", message = "the gap of a failover after pauses")
+    void failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            // Each pause is too short for an election, and long enough to count as a delay.
+            for (long pauseMs : List.of(70L, 70L, 70L, 140L, 140L, 140L)) {
+                Runnable resume = getLeader(simulation).pause();
+                simulation.runForMs(pauseMs);
+                resume.run();
+                simulation.runForMs(100);
+            }
+            simulation.waitUntilHealthy();
+            simulation.runForMs(2_000);
+            AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+            gaps.restartMeasurement();
+            Runnable restart = getLeader(simulation).cutPower();
+
+            simulation.runForMs(2_000);
+
+            assertThat(gaps.getMaxGapMs())
+                    .as("the gap of a failover after pauses")
+                    .isLessThanOrEqualTo(300);
+            restart.run();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb17", message = "refusals while two operators are healthy")
+    void leaderWithACappedLinkCausesNoRefusal() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            simulation.runForMs(1_500);
+            Runnable repair = getLeader(simulation).capLink(9_000);
+
+            simulation.runForMs(3_000);
+
+            assertThat(simulation.workload.listRefusalReasons())
+                    .as("refusals while two operators are healthy")
+                    .isEmpty();
+            repair.run();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb18", message = "refusals while all operators are up and connected")
+    void starvedOperatorsAreNotReportedAsALostMajority() {
+        assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
+            simulation.workload.setTrading(true);
+            simulation.waitUntilHealthy();
+            Runnable repair = injectOnAll(simulation, operator -> operator.starveCpus(200));
+
+            simulation.runForMs(10_000);
+
+            assertThat(simulation.workload.listRefusalReasons())
+                    .as("refusals while all operators are up and connected")
+                    .doesNotContain(Refusal.NO_MAJORITY);
+            repair.run();
+        });
+    }
+}

@@ -1,0 +1,97 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
+import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import com.lucerna.exchange.simulator.cluster.Shape;
+import com.lucerna.exchange.simulator.runtime.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SlowSnapshotDiskTest {
+    private static final long EPOCH_LENGTH_MS = 500;
+
+    @Test
+    @ExpectedFailure(bug = "core-05", message = "the certified epoch while saves outlast an epoch")
+    void checkpointsContinueWhileSavesOutlastAnEpoch() {
+        // Syncs of 2 ms make each save long enough for stallSaves to observe it.
+        var shape = new Shape(3, List.of(1, 2), EPOCH_LENGTH_MS, 100_000, 2_000_000, 16 << 20, 20);
+        assertPassesUntraced(shape, simulation -> {
+            simulation.waitUntilHealthy();
+            OperatorServer leader = getLeader(simulation);
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable restart = followers.getLast().kill();
+            Scheduler scheduler = simulation.environment.scheduler();
+            long endMs = scheduler.getNowMs() + 14 * EPOCH_LENGTH_MS;
+            simulation.waitUntil(
+                    "the end of a save",
+                    () -> !leader.createReport().snapshots().isSaving());
+            stallSaves(scheduler, leader, endMs);
+            simulation.runForMs(EPOCH_LENGTH_MS);
+            stallSaves(scheduler, followers.getFirst(), endMs);
+            simulation.runForMs(4 * EPOCH_LENGTH_MS);
+            OperatorReport before = leader.createReport();
+
+            simulation.runForMs(8 * EPOCH_LENGTH_MS);
+
+            OperatorReport after = leader.createReport();
+            assertThat(List.of(after, followers.getFirst().createReport()))
+                    .allMatch(report -> report.snapshots().savedEpoch() > before.epoch());
+            assertThat(after.snapshots().certifiedEpoch())
+                    .as("the certified epoch while saves outlast an epoch")
+                    .isGreaterThan(before.snapshots().certifiedEpoch());
+            restart.run();
+        });
+    }
+
+    /** Extends each save that starts before {@code endMs} by 1.4 epochs. */
+    private static void stallSaves(Scheduler scheduler, OperatorServer operator, long endMs) {
+        if (scheduler.getNowMs() >= endMs) {
+            return;
+        }
+        long delayMs = 1;
+        if (operator.matchesReport(report -> report.snapshots().isSaving())) {
+            scheduler.scheduleAfterMs(EPOCH_LENGTH_MS * 14 / 10, operator.slowDisks(0, 3_600_000));
+            delayMs = EPOCH_LENGTH_MS * 18 / 10;
+        }
+        scheduler.scheduleAfterMs(delayMs, () -> stallSaves(scheduler, operator, endMs));
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "engine-01-unchecked-replay-tail",
+            message = "the verified position of a replay that differs")
+    void noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall() {
+        assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
+            simulation.waitUntil(
+                    "a checkpoint",
+                    () -> simulation
+                            .getActiveCluster()
+                            .matchesAllReports(report -> report.snapshots().certifiedEpoch() > 0));
+            Runnable repairDisks = injectOnAll(simulation, operator -> operator.slowDisks(0, 3_600_000));
+            simulation.runForMs(100);
+            simulation.workload.placeRestingOrders(3);
+            simulation.runForMs(100);
+            long releasedPosition = getLeader(simulation).createReport().verifiedPosition();
+            Runnable restart = injectOnAll(simulation, OperatorServer::kill);
+            repairDisks.run();
+            Runnable repairEngines = injectOnAll(simulation, OperatorServer::divergeRepeatedly);
+            restart.run();
+
+            simulation.runForMs(3_000);
+
+            assertThat(simulation.getActiveCluster().listReports().map(OperatorReport::verifiedPosition))
+                    .as("the verified position of a replay that differs from releasedPosition=%d", releasedPosition)
+                    .allMatch(position -> position < releasedPosition);
+            repairEngines.run();
+            injectOnAll(simulation, OperatorServer::kill).run();
+        });
+    }
+}

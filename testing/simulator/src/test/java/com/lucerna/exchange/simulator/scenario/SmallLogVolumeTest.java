@@ -1,0 +1,86 @@
+package com.lucerna.exchange.simulator.scenario;
+
+import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
+import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
+import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
+import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
+import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Log volumes that are smaller than {@code max_bytes}. */
+class SmallLogVolumeTest {
+    private static final long DEFAULT_BUDGET_BYTES = 7L << 30;
+
+    @Test
+    @ExpectedFailure(bug = "core-03", message = "acknowledgments after the scheduled epoch end")
+    void tradingResumesAfterARequiredFollowerRunsShortOfLogSpace() {
+        assertPassesUntraced(createShape(6_000, 1 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable repairVolume = followers.getFirst().limitLogVolume(700 << 10);
+            Runnable restart = followers.getLast().kill();
+            var order = new OrderRequest().setLimit(1, Side.BUY, 9_900, 1);
+            for (int count = 0; count < 800; count++) {
+                simulation.workload.sendOrders(count % 4, order, 20);
+                simulation.runForMs(5);
+            }
+            simulation.runForMs(4_000);
+            AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+            long acknowledgedCount = gaps.getAcknowledgedCount();
+
+            simulation.workload.setTrading(true);
+            simulation.runForMs(1_000);
+
+            assertThat(gaps.getAcknowledgedCount())
+                    .as(
+                            "acknowledgments after the scheduled epoch end, with freeBytes=%d on the follower",
+                            followers.getFirst().createReport().log().freeBytes())
+                    .isGreaterThan(acknowledgedCount);
+            repairVolume.run();
+            restart.run();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "core-06", message = "the leader after a cut from the gateways")
+    void leaderWithoutGatewaysHandsOverOnSmallVolumes() {
+        assertPassesUntraced(createShape(2_000, DEFAULT_BUDGET_BYTES), simulation -> {
+            injectOnAll(simulation, operator -> operator.limitLogVolume(660 << 20));
+            simulation.waitUntilHealthy();
+            simulation.runForMs(1_500);
+            OperatorServer leader = getLeader(simulation);
+            Runnable heal =
+                    simulation.injector.partitionHosts(List.of(leader.getHost()), simulation.listGatewayHosts());
+
+            simulation.runForMs(2_000);
+
+            assertThat(getLeader(simulation))
+                    .as("the leader after a cut from the gateways")
+                    .isNotEqualTo(leader);
+            heal.run();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "core-06", message = "refusals with an almost empty log")
+    void almostEmptyLogAcceptsOrdersOnSmallVolumes() {
+        assertPassesUntraced(createShape(2_000, DEFAULT_BUDGET_BYTES), simulation -> {
+            injectOnAll(simulation, operator -> operator.limitLogVolume(560 << 20));
+            simulation.workload.setTrading(true);
+
+            simulation.runForMs(1_000);
+
+            assertThat(simulation.workload.listRefusalReasons())
+                    .as("refusals with an almost empty log")
+                    .isEmpty();
+        });
+    }
+}
