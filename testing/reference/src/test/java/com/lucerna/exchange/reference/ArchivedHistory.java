@@ -20,6 +20,7 @@ import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.HandoffPlan;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.OutputChain;
 import com.lucerna.exchange.operator.state.StateMachine;
@@ -31,11 +32,13 @@ import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
 import com.lucerna.exchange.reference.driver.Queries;
 import com.lucerna.exchange.reference.driver.TestGenesis;
 import com.lucerna.exchange.reference.model.ReferenceEngine;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +51,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -60,6 +64,7 @@ final class ArchivedHistory implements AutoCloseable {
     private final List<Map<Integer, Long>> openOrderCounts = new ArrayList<>();
     private final ReferenceEngine reference = new ReferenceEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER);
     final NavigableMap<Long, List<byte[]>> fillsByPosition = new TreeMap<>();
+    private final int genesisRulesVersion;
     private final ArchivedLog log;
     final LogWriter writer;
     final IndexStore store;
@@ -74,6 +79,32 @@ final class ArchivedHistory implements AutoCloseable {
 
     /** {@code releaseRulesVersion} only selects the index checkpoints. */
     ArchivedHistory(Path directory, long seed, int batchCount, int releaseRulesVersion) throws IOException {
+        this(
+                directory,
+                "log-" + seed,
+                RulesVersion.CURRENT,
+                releaseRulesVersion,
+                recorder -> new RandomHistory(seed, recorder, new HashSet<>()).runBatches(batchCount));
+    }
+
+    /** Records the inputs of {@code script} in place of random ones. The archive replays them under {@code genesisRulesVersion}. */
+    ArchivedHistory(Path directory, int genesisRulesVersion, Consumer<ExchangeDriver> script) throws IOException {
+        this(
+                directory,
+                "log",
+                genesisRulesVersion,
+                RulesVersion.CURRENT,
+                recorder -> script.accept(new ExchangeDriver(recorder)));
+    }
+
+    private ArchivedHistory(
+            Path directory,
+            String logName,
+            int genesisRulesVersion,
+            int releaseRulesVersion,
+            Consumer<BatchExecutor> inputSource)
+            throws IOException {
+        this.genesisRulesVersion = genesisRulesVersion;
         var recorder = (BatchExecutor) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {BatchExecutor.class},
@@ -82,8 +113,8 @@ final class ArchivedHistory implements AutoCloseable {
                     case "setRulesVersion" -> null;
                     default -> method.invoke(reference, arguments);
                 });
-        new RandomHistory(seed, recorder, new HashSet<>()).runBatches(batchCount);
-        log = new ArchivedLog(Files.createDirectories(directory.resolve("log-" + seed)));
+        inputSource.accept(recorder);
+        log = new ArchivedLog(Files.createDirectories(directory.resolve(logName)));
         writer = new LogWriter(log, 20_000, Runnable::run);
         store = new IndexStore(
                 directory.resolve("index"),
@@ -96,10 +127,7 @@ final class ArchivedHistory implements AutoCloseable {
         long position = entries.size() + 1L;
         long logTimeMs =
                 entries.isEmpty() ? timeMs : Math.max(timeMs, entries.getLast().getTimeMs());
-        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + inputs.length]);
-        LogEntry.putHeader(buffer, 0, EntryKind.BATCH, 1, position, logTimeMs);
-        buffer.putBytes(LogEntry.HEADER_BYTES, inputs);
-        entries.add(new LogEntry().wrap(buffer, 0, buffer.capacity()));
+        recordEntry(EntryKind.BATCH, 1, logTimeMs, inputs);
         var outputs = new UnsafeBuffer(reference.executeBatch(position, logTimeMs, inputs));
         for (int offset = 0; offset < outputs.capacity(); offset += OutputRecord.getRecordLength(outputs, offset)) {
             if (OutputRecord.getTemplateId(outputs, offset) == FillEventDecoder.TEMPLATE_ID) {
@@ -120,6 +148,26 @@ final class ArchivedHistory implements AutoCloseable {
                 .collect(Collectors.toMap(accountId -> accountId, accountId ->
                         (long) readAccount(accountId).openOrderCount())));
         return outputs.byteArray();
+    }
+
+    /** Ends the history with a handoff to generation 2, and an empty batch under {@code rulesVersion}. */
+    void recordHandoff(int rulesVersion) {
+        var plan = new UnsafeBuffer(new byte[HandoffPlan.ENCODED_BYTES]);
+        new HandoffPlan(1, 2, 2, rulesVersion, HandoffPlan.NONE.membershipDigest()).encode(plan, 0);
+        var announcementId = new UnsafeBuffer(new byte[Long.BYTES]);
+        announcementId.putLong(0, 1, ByteOrder.LITTLE_ENDIAN);
+        long timeMs = entries.getLast().getTimeMs();
+        recordEntry(EntryKind.ANNOUNCE, 1, timeMs, plan.byteArray());
+        recordEntry(EntryKind.SEAL, 1, timeMs, announcementId.byteArray());
+        recordEntry(EntryKind.COMMIT, 1, timeMs, announcementId.byteArray());
+        recordEntry(EntryKind.BATCH, 2, timeMs, new byte[0]);
+    }
+
+    private void recordEntry(EntryKind kind, int generation, long timeMs, byte[] payload) {
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + payload.length]);
+        LogEntry.putHeader(buffer, 0, kind, generation, entries.size() + 1L, timeMs);
+        buffer.putBytes(LogEntry.HEADER_BYTES, payload);
+        entries.add(new LogEntry().wrap(buffer, 0, buffer.capacity()));
     }
 
     int getEntryCount() {
@@ -205,8 +253,8 @@ final class ArchivedHistory implements AutoCloseable {
 
     private RestoredEpoch createState(long position) {
         var machine = new StateMachine(
-                ClusterState.createGenesis(1, RulesVersion.CURRENT),
-                Engines.createEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER, RulesVersion.CURRENT));
+                ClusterState.createGenesis(1, genesisRulesVersion),
+                Engines.createEngine(TestGenesis.GENESIS, TestGenesis.VERIFIER, genesisRulesVersion));
         var chain = new OutputChain(new byte[OutputChain.HASH_BYTES]);
         for (LogEntry entry : entries.subList(0, (int) position)) {
             var outputs = new OutputBuffer(0);

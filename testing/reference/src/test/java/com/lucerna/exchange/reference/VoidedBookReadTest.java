@@ -72,6 +72,32 @@ final class VoidedBookReadTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(bug = "new-money-02", message = "batches until the other market's book is readable")
+    void bookReadDoesNotWaitForTheVoidedOrdersOfAnotherMarket() {
+        try (var driver = new ExchangeDriver(executor)) {
+            driver.createTraders(List.of(2, 3), 1_000_000_000_000L);
+            driver.administerExchange(new MarketParameters(1).encodeCommand(), new MarketParameters(2).encodeCommand());
+            driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 100L, 2, 100L)));
+            for (int frameIndex = 0; frameIndex < 50; frameIndex++) {
+                driver.executeInputs(driver.encodeNextRequests(
+                        2, Collections.nCopies(200, new OrderRequest(1, Side.SELL, 1, 100).encodeCommand())));
+            }
+            driver.sendCommand(3, new OrderRequest(2, Side.SELL, 1, 100).encodeCommand());
+            driver.sendCommand(2, Commands.encodeMassCancel(0, SideFilter.BOTH));
+            driver.sendCommand(3, Commands.encodeMassCancel(0, SideFilter.BOTH));
+
+            int batchCount = 0;
+            for (; executor.hasPendingWork() && readsVoidedOrders(Queries.encodeDepth(2, 0)); batchCount++) {
+                driver.executeInputs();
+            }
+
+            assertThat(batchCount)
+                    .as("batches until the other market's book is readable")
+                    .isLessThan(10);
+        }
+    }
+
     /** Voids 40,000 asks, and returns the status of a bid at their price. */
     private static OrderStatus crossVoidedOrders(ExchangeDriver driver) {
         driver.createTraders(List.of(2, 3), 1_000_000_000_000L);

@@ -72,7 +72,9 @@ public final class LeaderFixture implements AutoCloseable {
     public final List<Long> savedIndexes = new ArrayList<>();
     public final Replica replica;
     public final OutputVerifier verifier;
+    public final LogClock logClock;
     public final Sequencer sequencer;
+    public final OrderPort port;
     public final GatewayReach gateways;
     public final CandidateLinks candidates;
     public final HandoffCoordinator coordinator;
@@ -89,7 +91,9 @@ public final class LeaderFixture implements AutoCloseable {
     /** Returns once the first entry of the term, at index 1, is verified and the leader accepts inputs. */
     public LeaderFixture() {
         RaftNode raft = createRaft();
-        RaftLog log = createStub(RaftLog.class, Map.of("openReader", _ -> createReader()));
+        RaftLog log = createStub(
+                RaftLog.class,
+                Map.of("openReader", _ -> createReader(), "getBaseIndex", _ -> 0L, "getTerm", _ -> term));
         SnapshotService snapshots = createStub(
                 SnapshotService.class,
                 Map.of(
@@ -131,7 +135,7 @@ public final class LeaderFixture implements AutoCloseable {
         appender = new LogAppender(spec, raft, replica, metrics);
         coordinator = new HandoffCoordinator(
                 spec.settings(), raft, replica, appender, candidates, registry, snapshots, clock);
-        var logClock = new LogClock(0, 3, this::getTimeMs, clock);
+        logClock = new LogClock(0, 3, this::getTimeMs, clock);
         logClock.recordPeerTime(1, getTimeMs(), 0, 0);
         sequencer = new Sequencer(
                 spec.settings(),
@@ -142,7 +146,7 @@ public final class LeaderFixture implements AutoCloseable {
                 coordinator,
                 registry,
                 new LogSpace(() -> logFreeBytes, logFreeBytes));
-        var port = new OrderPort(
+        port = new OrderPort(
                 spec, raft, sequencer, new CommitWitnesses(spec, raft, log, replica), gateways, _ -> {}, 0);
         releaser = new OutputReleaser(1, raft, replica, pipeline, port, () -> {});
         engine = new EngineAgent(pipeline, new FeedQueries(16), clock, () -> {}, metrics);

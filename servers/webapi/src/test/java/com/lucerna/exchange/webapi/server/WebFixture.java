@@ -52,6 +52,7 @@ final class WebFixture implements AutoCloseable {
 
     private final ScheduledExecutorService shardThread = Executors.newSingleThreadScheduledExecutor();
     final ScriptedShard shard = new ScriptedShard(shardThread);
+    final ScriptedReads reads = new ScriptedReads(shard);
     final WebServer server;
     volatile long nowMs = 1_800_000_000_000L;
 
@@ -73,7 +74,7 @@ final class WebFixture implements AutoCloseable {
                 AUTHORITY.issueCertificate(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0), List.of("127.0.0.1"));
         var network = new InProcessNetwork(
                 new EpollNetwork(new TlsCredentials(AUTHORITY.root().certificate(), identity)), () -> {});
-        network.listenInProcess(otherShard == null ? shard : otherShard);
+        network.listenInProcess(otherShard == null ? reads : otherShard);
         shardThread.scheduleWithFixedDelay(network::poll, 0, 1, TimeUnit.MILLISECONDS);
         resources.add(network);
         resources.add(shardThread);

@@ -1,0 +1,15 @@
+# handoff-05: a rebuilt index has a notional of 0 for orders of rules version 2
+
+State: open.
+
+Found by an independent model tester, on real processes.
+
+**How it shows.** An order was filled during a short period under rules version 2. After an upgrade and a rebuild of the archive's index,
+its row had `filledNotional` 0 and no gap.
+
+**Cause.** Events of version 2 have no notional, so `OrderReader` computes it from the market's unit. `HistoryIndexer` stores units only if
+one of its batches ends under version 2, and one batch of a rebuild can span that whole period.
+
+**Fix.** No fix has been tried yet.
+
+**Test.** `ScriptedHistoryTest.rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2` is an expected failure.

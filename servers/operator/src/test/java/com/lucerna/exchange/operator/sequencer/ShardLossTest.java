@@ -1,0 +1,65 @@
+package com.lucerna.exchange.operator.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.replica.LeaderFixture;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.protocol.MessageList;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The engine starts the grace period after an outage of the gateways only if the log reports their loss. */
+class ShardLossTest {
+    private static final long STEP_MS = 50;
+
+    @AutoClose
+    private final LeaderFixture fixture = new LeaderFixture();
+
+    private boolean isLossLogged;
+
+    @Test
+    void logsTheLossOfASilentShard() {
+        runWithSilentShard(OperatorRole.LEADER, 4_000);
+        assertThat(isLossLogged).isFalse();
+        runWithSilentShard(OperatorRole.LEADER, 4_500);
+        assertThat(isLossLogged).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-core-03", message = "a ShardLostInput after 8.5 s of silence")
+    void logsTheLossOfAShardThatIsSilentAcrossAChangeOfLeader() {
+        runWithSilentShard(OperatorRole.FOLLOWER, 4_000);
+        runWithSilentShard(OperatorRole.LEADER, 4_500);
+        assertThat(isLossLogged).as("a ShardLostInput after 8.5 s of silence").isTrue();
+    }
+
+    private void runWithSilentShard(OperatorRole role, long durationMs) {
+        var status = new ServingStatus(1, fixture.term, role, Admission.ALL, false, 0);
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+            fixture.logClock.recordPeerTime(1, fixture.getTimeMs(), 0, 0);
+            fixture.port.publishStatus(status, 0, fixture.nowNs);
+            long lastIndex = fixture.getLastIndex();
+            fixture.advanceTimeMs(STEP_MS);
+            isLossLogged |= fixture.getLastIndex() > lastIndex && hasShardLoss(fixture.getLastEntry());
+            fixture.verifyLog();
+        }
+    }
+
+    private static boolean hasShardLoss(LogEntry entry) {
+        for (int offset = entry.getPayloadOffset();
+                offset < entry.getLength();
+                offset = MessageList.getNextItemOffset(entry.getBuffer(), offset)) {
+            if (Messages.getTemplateId(entry.getBuffer(), offset + MessageList.LENGTH_BYTES)
+                    == ShardLostInputDecoder.TEMPLATE_ID) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

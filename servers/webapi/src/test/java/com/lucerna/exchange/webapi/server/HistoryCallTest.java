@@ -1,0 +1,193 @@
+package com.lucerna.exchange.webapi.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.history.HistoryPage;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.MessageListWriter;
+import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
+import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.HistoryReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.LedgerRowEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.protocol.sbe.TradeEventEncoder;
+import com.lucerna.exchange.webapi.call.ApiException;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The calls that read an archive, whose replies the tests script. */
+class HistoryCallTest {
+    /** The ids of an archive's rows that match a query, its gaps, and the most rows that it puts in a page. */
+    private record Selection(List<Long> rowIds, List<HistoryPage.Gap> gaps, int maxPageSize) {
+        Selection(Long... rowIds) {
+            this(List.of(rowIds), List.of(), Integer.MAX_VALUE);
+        }
+    }
+
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private TestConnection connection;
+
+    @BeforeEach
+    void connect() throws Exception {
+        connection = fixture.connectTrader();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "ledger-05", message = "rows of a list that two archives answered")
+    void refusesOrCompletesAListWhoseFirstPageHasAGap() throws IOException {
+        var incomplete = new Selection(List.of(10L, 30L, 40L), List.of(new HistoryPage.Gap(15, 25)), 2);
+        var complete = new Selection(10L, 20L, 30L, 40L);
+        var readCount = new AtomicInteger();
+        setArchive(
+                _ -> readCount.getAndIncrement() == 0 ? incomplete : complete,
+                (rowId, writer) -> encodeFee(rowId, rowId, writer));
+
+        TestConnection.Response response = sendRead("v1/income", "startTime=1");
+
+        if (response.getCode() != ApiException.BAD_PERIOD) {
+            assertThat(getBody(response).findValuesAsString("tranId"))
+                    .as("rows of a list that two archives answered")
+                    .containsExactly("10", "20", "30", "40");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "reports-03", message = "rows of page=2")
+    void refusesOrAppliesThePageParameterOfIncome() throws IOException {
+        setArchive(_ -> new Selection(1L, 2L, 3L, 4L), (rowId, writer) -> encodeFee(rowId, 100, writer));
+        assertThat(getBody(sendRead("v1/income", "startTime=1&limit=2")).findValuesAsString("tranId"))
+                .containsExactly("1", "2");
+
+        TestConnection.Response response = sendRead("v1/income", "startTime=1&limit=2&page=2");
+
+        if (response.status() != 400) {
+            assertThat(getBody(response).findValuesAsString("tranId"))
+                    .as("rows of page=2")
+                    .containsExactly("3", "4");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "ledger-11", message = "the lookup in the first market")
+    void findsAnOrderWhoseClientOrderIdAnotherMarketHasReused() throws IOException {
+        // Order 1 is in market 1, and order 2 in market 2.
+        setArchive(
+                query -> query.marketId() == 0 ? new Selection(1L, 2L) : new Selection((long) query.marketId()),
+                HistoryCallTest::encodeFilledOrder);
+        assertThat(getBody(sendRead("v1/order", "symbol=M2&origClientOrderId=entry"))
+                        .findValuesAsString("orderId"))
+                .containsExactly("2");
+
+        TestConnection.Response response = sendRead("v1/order", "symbol=M1&origClientOrderId=entry");
+
+        assertThat(response.getCode())
+                .as("error code of the lookup in the first market")
+                .isNotEqualTo(ApiException.NO_SUCH_ORDER);
+        assertThat(getBody(response).findValuesAsString("orderId")).containsExactly("1");
+    }
+
+    /** Candles and tickers omit deleveraging, so a client must be able to omit it from the trades. */
+    @Test
+    @ExpectedFailure(bug = "reports-06", message = "rows that equal the book trade")
+    void omitsOrMarksDeleveragingInPublicTrades() throws IOException {
+        setArchive(
+                _ -> new Selection(1L, 2L),
+                (rowId, writer) -> writer.begin(new TradeEventEncoder())
+                        .sequence(rowId)
+                        .marketId(1)
+                        .takerSide(Side.BUY)
+                        .kind(rowId == 1 ? FillKind.TAKER : FillKind.DELEVERAGE)
+                        .priceTicks(100)
+                        .lots(1)
+                        .timeMs(100));
+
+        // The public session logs in at its first call, which on a slow machine takes longer than a call waits.
+        TestConnection.Response response;
+        do {
+            response = connection.call("GET /fapi/v1/trades?symbol=M1 HTTP/1.1\r\n\r\n");
+        } while (response.status() == 503);
+        List<JsonNode> trades = getBody(response)
+                .valueStream()
+                .<JsonNode>map(trade -> ((ObjectNode) trade).without("id"))
+                .toList();
+
+        assertThat(trades)
+                .filteredOn(trades.getFirst()::equals)
+                .as("rows that equal the book trade")
+                .hasSize(1);
+    }
+
+    /** Answers each history query with one page of its selection. The cursor is the id of the next row. */
+    private void setArchive(
+            Function<HistoryQueryDecoder, Selection> selector,
+            BiFunction<Long, MessageWriter, MessageEncoderFlyweight> rowEncoder) {
+        fixture.reads.handlersByTemplateId.put(HistoryQueryDecoder.TEMPLATE_ID, (buffer, offset, writer) -> {
+            HistoryQueryDecoder query = Messages.wrapDecoder(new HistoryQueryDecoder(), buffer, offset);
+            Selection selection = selector.apply(query);
+            NavigableSet<Long> rowIds = new TreeSet<>(selection.rowIds());
+            rowIds = query.isDescending() == Flag.YES ? rowIds.descendingSet() : rowIds;
+            rowIds = query.cursorMajor() == 0 ? rowIds : rowIds.tailSet(query.cursorMajor(), true);
+            var rows = new MessageListWriter();
+            while (!rowIds.isEmpty() && rows.getMessageCount() < Math.min(query.maxCount(), selection.maxPageSize())) {
+                var rowWriter = new MessageWriter();
+                int length = MessageWriter.getMessageLength(rowEncoder.apply(rowIds.removeFirst(), rowWriter));
+                rows.append(rowWriter.getBuffer(), 0, length);
+            }
+            HistoryReplyEncoder reply =
+                    writer.begin(new HistoryReplyEncoder()).cursorMajor(rowIds.isEmpty() ? 0 : rowIds.first());
+            HistoryReplyEncoder.GapsEncoder gaps =
+                    reply.gapsCount(selection.gaps().size());
+            selection
+                    .gaps()
+                    .forEach(gap -> gaps.next().fromTimeMs(gap.fromTimeMs()).toTimeMs(gap.toTimeMs()));
+            return reply.putRows(rows.getBuffer(), 0, rows.getLength());
+        });
+    }
+
+    private static MessageEncoderFlyweight encodeFee(long sequence, long timeMs, MessageWriter writer) {
+        return writer.begin(new LedgerRowEncoder())
+                .sequence(sequence)
+                .marketId(1)
+                .kind(LedgerKind.FEE)
+                .amount(-1)
+                .timeMs(timeMs);
+    }
+
+    private static MessageEncoderFlyweight encodeFilledOrder(long orderId, MessageWriter writer) {
+        var orders = new ScriptedOrders();
+        ScriptedOrders.Order order = orders.addOrder(Math.toIntExact(orderId), "entry", 5, 0);
+        order.orderId = orderId;
+        order.status = OrderStatus.FILLED;
+        var queryWriter = new MessageWriter();
+        queryWriter.begin(new OrdersQueryEncoder());
+        return orders.answerQuery(queryWriter.getBuffer(), 0, writer);
+    }
+
+    private TestConnection.Response sendRead(String path, String parameters) throws IOException {
+        return connection.call(fixture.signRequest("GET", path, parameters));
+    }
+
+    private static JsonNode getBody(TestConnection.Response response) {
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+        return response.body();
+    }
+}

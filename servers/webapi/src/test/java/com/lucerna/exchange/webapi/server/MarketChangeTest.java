@@ -1,0 +1,121 @@
+package com.lucerna.exchange.webapi.server;
+
+import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
+import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.MarketsReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Calls after a change of the markets that the gateway has cached. */
+class MarketChangeTest {
+    private static final String BATCH_ORDER = """
+            {"symbol":"%s","side":"BUY","type":"LIMIT","quantity":"1","price":"5","newClientOrderId":"%s"}""";
+
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private TestConnection connection;
+
+    @BeforeEach
+    void cacheFirstMarket() throws Exception {
+        setMarkets(500_000, "M1");
+        connection = fixture.connectTrader();
+    }
+
+    @Test
+    void cancelsTheOrdersOfAnEarlierBatchThatNamesANewMarket() throws IOException {
+        // The shard lists M1 and M2, and answers after the cancel has arrived.
+        fixture.reads.handlersByTemplateId.clear();
+        fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
+        String batch = List.of(BATCH_ORDER.formatted("M1", "a"), BATCH_ORDER.formatted("M2", "b"))
+                .toString();
+
+        connection.sendRequests(
+                fixture.signRequest(
+                        "POST", "v1/batchOrders", "batchOrders=" + URLEncoder.encode(batch, StandardCharsets.UTF_8)),
+                fixture.signRequest("DELETE", "v1/allOpenOrders", "symbol=M1"));
+
+        assertThat(connection.readStatuses(2)).containsOnly(200);
+        assertThat(fixture.shard.orders.effects).containsExactly("place a", "place b", "cancel all");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-clients-01", message = "open orders of the renamed market")
+    void placesAnOrderInTheMarketThatNowHasTheSymbol() throws IOException {
+        setMarkets(500_000, "M1OLD", "M1");
+
+        sendCall("POST", "v1/order", ORDER + "a");
+
+        assertThat(sendCall("GET", "v1/openOrders", "symbol=M1OLD").findValuesAsString("clientOrderId"))
+                .as("open orders of the renamed market")
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-clients-02", message = "leverage after the change of tiers")
+    void reportsPositionRiskWithTheCurrentMarginTiers() throws IOException {
+        fixture.reads.handlersByTemplateId.put(AccountQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
+            AccountReplyEncoder account = writer.begin(new AccountReplyEncoder())
+                    .sequence(1)
+                    .cash(600_000_000)
+                    .equity(600_000_000);
+            account.positionsCount(1)
+                    .next()
+                    .marketId(1)
+                    .lots(10)
+                    .cost(1_000_000_000)
+                    .markPriceTicks(100);
+            return account;
+        });
+        assertThat(sendCall("GET", "v3/positionRisk", "").findValuesAsString("leverage"))
+                .containsExactly("2");
+
+        setMarkets(50_000, "M1");
+
+        assertThat(sendCall("GET", "v3/positionRisk", "").findValuesAsString("leverage"))
+                .as("leverage after the change of tiers")
+                .containsExactly("20");
+    }
+
+    /** Lists {@code symbols} with market ids from 1, each with one margin tier. */
+    private void setMarkets(int initialMarginPpm, String... symbols) {
+        fixture.reads.handlersByTemplateId.put(MarketsQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
+            MarketsReplyEncoder reply = writer.begin(new MarketsReplyEncoder());
+            MarketsReplyEncoder.MarketsEncoder markets = reply.marketsCount(symbols.length);
+            for (int index = 0; index < symbols.length; index++) {
+                markets.next()
+                        .marketId(index + 1)
+                        .mode(MarketMode.OPEN)
+                        .symbol(symbols[index])
+                        .tickSizeNanos(1_000_000_000)
+                        .lotSizeNanos(1_000_000_000)
+                        .maxPriceTicks(1_000)
+                        .maxPositionLots(1_000);
+            }
+            MarketsReplyEncoder.TiersEncoder tiers = reply.tiersCount(symbols.length);
+            for (int index = 0; index < symbols.length; index++) {
+                tiers.next().marketId(index + 1).minNotional(0).initialMarginPpm(initialMarginPpm);
+            }
+            return reply;
+        });
+    }
+
+    private JsonNode sendCall(String method, String path, String parameters) throws IOException {
+        TestConnection.Response response = connection.call(fixture.signRequest(method, path, parameters));
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+        return response.body();
+    }
+}

@@ -1,0 +1,88 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.client.history.LedgerEntry;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.LedgerKind;
+import com.lucerna.exchange.protocol.sbe.Side;
+import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.MarketParameters;
+import com.lucerna.exchange.reference.driver.OrderRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An archive's history of inputs that the random histories do not reach. */
+final class ScriptedHistoryTest {
+    private static final int TRADER = 2;
+    private static final int COUNTERPARTY = 3;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    @ExpectedFailure(bug = "ledger-02", message = "the ledger, newest first")
+    void readsAFeeAtTheScanLimitOfAPageInBothDirections() throws IOException {
+        try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
+            executeTakerFill(driver);
+            // 10,000 maker fills without a fee make the taker fill the first row after the scan limit.
+            driver.sendCommand(TRADER, new OrderRequest(1, Side.BUY, 10_000, 10_000).encodeCommand());
+            for (int frameIndex = 0; frameIndex < 50; frameIndex++) {
+                driver.advanceTime(1_000);
+                driver.executeInputs(driver.encodeNextRequests(
+                        COUNTERPARTY,
+                        Collections.nCopies(200, new OrderRequest(1, Side.SELL, 1, 10_000).encodeCommand())));
+            }
+        })) {
+            history.archiveEntries(0, history.getEntryCount());
+            List<LedgerEntry> ledger = history.readRows(TRADER, HistoryQuery.LEDGER);
+            assertThat(ledger).extracting(LedgerEntry::kind).containsExactly(LedgerKind.DEPOSIT, LedgerKind.FEE);
+
+            assertThat(history.readRows(TRADER, HistoryQuery.LEDGER.withNewestFirst()))
+                    .as("the ledger, newest first")
+                    .isEqualTo(ledger.reversed());
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "handoff-05", message = "filledNotional after the rebuild")
+    void rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2() throws IOException {
+        try (var history = new ArchivedHistory(directory, RulesVersion.V2, ScriptedHistoryTest::executeTakerFill)) {
+            history.recordHandoff(RulesVersion.V3);
+            history.archiveEntries(0, history.getEntryCount() - 4);
+            history.appendEntries(history.getEntryCount() - 4, history.getEntryCount());
+            assertThat(history.readRows(TRADER, HistoryQuery.ORDERS))
+                    .extracting(OrderState::filledNotional)
+                    .containsExactly(500_000_000L);
+
+            history.store.resetRows();
+            history.restartIndexer();
+
+            List<OrderState> orders = history.readRows(TRADER, HistoryQuery.ORDERS);
+            assertThat(orders).extracting(OrderState::filledLots).containsExactly(5L);
+            assertThat(orders.getFirst().filledNotional())
+                    .as("filledNotional after the rebuild")
+                    .isEqualTo(500_000_000L);
+        }
+    }
+
+    /** The trader buys 5 lots at 100 in a market that has only a taker fee. */
+    private static void executeTakerFill(ExchangeDriver driver) {
+        var market = new MarketParameters(1);
+        market.takerFeePpm = 500;
+        driver.createTraders(List.of(TRADER, COUNTERPARTY), 1_000_000_000_000L);
+        driver.administerExchange(market.encodeCommand());
+        driver.sendCommand(TRADER, Commands.encodePriceReport(Map.of(1, 10_000L)));
+        driver.sendCommand(COUNTERPARTY, new OrderRequest(1, Side.SELL, 5, 10_000).encodeCommand());
+        driver.sendCommand(TRADER, new OrderRequest(1, Side.BUY, 5, 10_000).encodeCommand());
+    }
+}

@@ -1,0 +1,120 @@
+package com.lucerna.exchange.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.lucerna.exchange.client.DeploymentClients;
+import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.system.settlement.CommandRun;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Known issues of the administrator's commands. The tests share one exchange, which the last one stops. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class StatementSecretBackupTest {
+    private static final long EPOCH_LENGTH_MS = 2_000;
+
+    @TempDir
+    static Path directory;
+
+    private static TestExchange exchange;
+    private static int accountId;
+
+    @BeforeAll
+    static void startExchange() {
+        exchange = new TestExchange(directory.resolve("exchange"), EPOCH_LENGTH_MS);
+        DeploymentBuilder.addArchive(exchange.getDeployment(), DeploymentPlan.LOOPBACK);
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            accountId = trader.getAccount().accountId();
+        }
+    }
+
+    @AfterAll
+    static void stopExchange() {
+        exchange.close();
+    }
+
+    @Test
+    @Order(1)
+    @ExpectedFailure(bug = "reports-14", message = "statement of an unknown account")
+    void statementRefusesAnUnknownAccount() {
+        Waits.waitUntil(
+                "the archive answers",
+                TestExchange.TIMEOUT,
+                () -> runCommand("statement", "--account", accountId).exitCode() == 0);
+
+        CommandRun run = runCommand("statement", "--account", 7351);
+
+        assertThat(run.output()).as("statement of an unknown account").doesNotContain("CLOSING");
+        assertThat(run.exitCode()).isNotZero();
+    }
+
+    @Test
+    @Order(2)
+    @ExpectedFailure(bug = "kb26-retired-secret", message = "refusal of the retired secret")
+    void runningGatewayRefusesARetiredMasterSecret() {
+        var oldOptions = SessionOptions.createDefault(
+                DeploymentClients.listGateways(exchange.getDeployment(), 0),
+                DeploymentClients.deriveApiKey(exchange.getDeployment(), accountId));
+        runCommand("admin", "master-secret", "rotate").expectSuccess();
+        runCommand("admin", "master-secret", "retire").expectSuccess();
+
+        Throwable refusal =
+                catchThrowable(() -> exchange.connectClient(oldOptions).close());
+
+        assertThat(refusal).as("refusal of the retired secret").isNotNull();
+        assertThat(refusal.getMessage()).contains("BAD_PROOF");
+    }
+
+    @Test
+    @Order(3)
+    @ExpectedFailure(bug = "kb24-old-backup", message = "before the registered checkpoint")
+    void restoreAcceptsABackupFromBeforeTheLatestCheckpoint() {
+        LocalCluster cluster = exchange.getCluster();
+        Path backup = directory.resolve("backup");
+        waitForNextCheckpoint();
+        runCommand("backup", cluster.waitForLeader().getName(), backup).expectSuccess();
+        waitForNextCheckpoint();
+        cluster.close();
+        cluster.startNode(Node.REGISTRY);
+        cluster.waitUntilReady(List.of(Node.REGISTRY));
+
+        runCommand("restore", backup, "--accept-loss").expectSuccess();
+    }
+
+    /** Returns once the checkpoint of the epoch in progress is registered. */
+    private static void waitForNextCheckpoint() {
+        LocalCluster cluster = exchange.getCluster();
+        long epoch = Waits.waitForValue(
+                        "the leader answers",
+                        TestExchange.TIMEOUT,
+                        () -> cluster.getStatusClient().readStatus(cluster.waitForLeader()))
+                .path("epoch")
+                .asLong();
+        try (HttpRegistry registry = HttpRegistry.createClient(exchange.getDeployment())) {
+            Waits.waitUntil(
+                    "epoch=" + epoch + " is registered",
+                    TestExchange.TIMEOUT,
+                    () -> registry.getStatus().latestEpoch() >= epoch);
+        }
+    }
+
+    private static CommandRun runCommand(Object... arguments) {
+        return CommandRun.runCommand(exchange.getDeployment().directory(), arguments);
+    }
+}
