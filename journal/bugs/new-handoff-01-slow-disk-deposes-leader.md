@@ -9,4 +9,5 @@ no other majority existed. The longest gap grew from 4.7 s to 25.7 s.
 A leader cannot tell a dead operator from one that only it cannot reach. So it no longer steps down; a follower starts the election
 when a pre-vote shows that the missing operator is up.
 
-The fix has no cost. `RecoveryTest.leaderStaysWhileItsOnlyMajorityHasASlowDisk` shows it.
+It leaves [new-handoff-03](new-handoff-03-cut-link-and-slow-disk.md).
+`RecoveryTest.leaderStaysWhileItsOnlyMajorityHasASlowDisk` shows it.

@@ -2,6 +2,7 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -261,6 +262,26 @@ class RecoveryTest {
         }
 
         assertThat(cluster.getRaft(leaderId).getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-handoff-03", message = "leaders during the faults")
+    void leadershipSettlesWithACutLinkAndASlowDiskOnTheThirdNode() {
+        cluster.isBlocked[leaderId][laggingId] = true;
+        cluster.isBlocked[laggingId][leaderId] = true;
+        cluster.nodes[followerId].syncIntervalMs = 900;
+        int leaderCount = cluster.leaderByTerm.size();
+
+        for (int stepCount = 0; stepCount < 3000; stepCount++) {
+            if (cluster.findLeader() >= 0) {
+                cluster.propose(cluster.findLeader());
+            }
+            cluster.run(10);
+        }
+
+        assertThat(cluster.leaderByTerm.size() - leaderCount)
+                .as("leaders during the faults")
+                .isLessThanOrEqualTo(1);
     }
 
     @Test

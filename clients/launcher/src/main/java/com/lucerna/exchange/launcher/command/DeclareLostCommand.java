@@ -86,10 +86,9 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
     static void checkEpochIsHeld(int generation, long registeredEpoch, Map<Node, JsonNode> statuses) {
         long heldEpoch = statuses.entrySet().stream()
                 .filter(entry -> entry.getKey().generation() == generation)
-                .map(entry -> entry.getValue().path("snapshots"))
-                .mapToLong(snapshots -> Math.max(
-                        snapshots.path("savedEpoch").asLong(0),
-                        snapshots.path("certifiedEpoch").asLong(0)))
+                // Not certifiedEpoch: an operator takes the latest certificate from the registry.
+                .mapToLong(entry ->
+                        entry.getValue().path("snapshots").path("savedEpoch").asLong(0))
                 .max()
                 .orElse(0);
         if (heldEpoch < registeredEpoch) {

@@ -18,8 +18,8 @@ class DeclareLostCommandTest {
     @Test
     void refusesOperatorsThatAllLackTheRegisteredSnapshot() {
         Map<Node, JsonNode> statuses = Map.of(
-                Node.ofOperator(1, 1), createStatus(8, 7),
-                Node.ofOperator(1, 2), createStatus(0, 5),
+                Node.ofOperator(1, 1), createStatus(8, 9),
+                Node.ofOperator(1, 2), createStatus(5, 9),
                 Node.ofOperator(2, 0), createStatus(9, 9));
 
         assertThatCode(() -> DeclareLostCommand.checkEpochIsHeld(1, 8, statuses))

@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway.command;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
+import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
@@ -66,11 +67,17 @@ final class FileWatermarkStore implements WatermarkStore, AutoCloseable {
         }
         shardRecords = listRecords(memory, 0, Limits.MAX_SHARDS_PER_GATEWAY);
         generationRecords = listRecords(memory, PAGE_BYTES, PAGE_BYTES / MappedRecord.BYTES);
-        initialWatermark = findHighest(file.load().map(Saved::released).orElse(Watermark.NONE));
+        Optional<Watermark> restored =
+                RestoredGateway.findMarker(dataDirectory).map(marker -> new Watermark(marker.generation(), 0, 0, 0));
+        initialWatermark =
+                findHighest(file.load().map(Saved::released).or(() -> restored).orElse(Watermark.NONE));
         saved.generations().forEach(this::saveGeneration);
         // The copy that a record's first write replaces may be its later one.
         writeFile();
         Files.deleteIfExists(previousFile);
+        if (restored.isPresent()) {
+            RestoredGateway.deleteMarker(dataDirectory);
+        }
     }
 
     Path getMemoryFile() {

@@ -8,6 +8,7 @@ import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
+import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
@@ -124,6 +125,15 @@ class RegistryClusterDirectoryTest {
             assertThat(rebooted.loadGenerations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
         }
         Files.writeString(directory.resolve("watermark.json"), "format_ver");
+        assertThat(restartAndLoadWatermark()).isEqualTo(Watermark.NONE);
+    }
+
+    @Test
+    void startsAsAWitnessOfTheRestoredClusterOnlyOnce() throws IOException {
+        new RestoredGateway(1, 2).saveMarker(directory);
+        assertThat(restartAndLoadWatermark()).isEqualTo(new Watermark(2, 0, 0, 0));
+        assertThat(restartAndLoadWatermark()).isEqualTo(new Watermark(2, 0, 0, 0));
+        Files.delete(directory.resolve("watermark.json"));
         assertThat(restartAndLoadWatermark()).isEqualTo(Watermark.NONE);
     }
 
