@@ -175,8 +175,8 @@ public final class AsyncSession {
      */
     public void watchBook(int marketId, Consumer<OrderBookReplica> onUpdate) {
         BookSynchronizer book = books.get(marketId);
-        if (book == null || book.hasLostStream()) {
-            removeBook(marketId);
+        if (book == null) {
+            session.setMarketUnsubscribeHandler(this::removeBook);
             book = new BookSynchronizer(this, group, marketId, () -> reportRejection(FeedKind.MARKET, marketId));
             books.put(marketId, book);
             book.restartSnapshot();
@@ -222,7 +222,7 @@ public final class AsyncSession {
         });
         scheduleTask(Math.max(1, timeoutMs), () -> {
             if (result.completeExceptionally(createRefusal(Refusal.NOT_CONNECTED, 0)) && isNew) {
-                session.unsubscribe(feed, marketId);
+                session.removeSubscription(feed, marketId);
             }
         });
         return result;

@@ -58,11 +58,6 @@ final class BookSynchronizer {
         }
     }
 
-    /** Returns whether the subscription that this book followed has ended. */
-    boolean hasLostStream() {
-        return (attempt.isStreamRunning || attempt.firstPageSequence >= 0) && !isSubscribed();
-    }
-
     private boolean isSubscribed() {
         return session.getSession().isSubscribed(FeedKind.MARKET, marketId);
     }

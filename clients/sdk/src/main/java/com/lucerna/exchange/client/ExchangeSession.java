@@ -29,6 +29,7 @@ import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class ExchangeSession {
     private final PendingReads reads;
     private final AnswerReporter answers;
     private final Subscriptions subscriptions;
+    private IntConsumer marketUnsubscribeHandler = _ -> {};
     private @Nullable ExchangeSession marketData;
 
     private long lastReadId;
@@ -195,7 +197,20 @@ public final class ExchangeSession {
         subscriptions.addSubscription(FeedKind.DEPTH, marketId, 0, levelCount, intervalMs, connector.getLink());
     }
 
+    /** Sets the handler that receives the {@code marketId} of each {@link #unsubscribe} from {@code MARKET}. */
+    void setMarketUnsubscribeHandler(IntConsumer handler) {
+        marketUnsubscribeHandler = handler;
+    }
+
     public void unsubscribe(FeedKind feed, int marketId) {
+        if (feed == FeedKind.MARKET) {
+            marketUnsubscribeHandler.accept(marketId);
+        }
+        removeSubscription(feed, marketId);
+    }
+
+    /** Unsubscribes without calling the handler, so a watched book that awaits the start subscribes by itself. */
+    void removeSubscription(FeedKind feed, int marketId) {
         ExchangeSession target = selectSession(feed);
         target.scheduleFlush();
         target.subscriptions.removeSubscription(feed, marketId, target.getLink());

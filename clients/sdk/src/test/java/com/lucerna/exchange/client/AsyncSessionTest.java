@@ -503,6 +503,44 @@ final class AsyncSessionTest {
     }
 
     @Test
+    void unsubscribeDiscardsTheWatchedBookAndItsCallbacks() {
+        List<Long> firstSequences = new ArrayList<>();
+        List<Long> secondSequences = new ArrayList<>();
+        ScriptedLink link = startWatch(firstSequences);
+        session.getSession().unsubscribe(FeedKind.MARKET, 3);
+        session.getSession().subscribe(FeedKind.MARKET, 3, 0);
+        session.watchBook(3, book -> secondSequences.add(book.getSequence()));
+        assertThat(secondSequences).isEmpty();
+
+        acceptSubscription(link);
+        deliverPage(link, 20, 1, 100, new byte[0]);
+        deliverBookEvent(link, 21, BookAction.ADD, 2, 100, 5);
+        assertThat(firstSequences).containsExactly(10L);
+        assertThat(secondSequences).containsExactly(20L, 21L);
+    }
+
+    @Test
+    void deliversTheDepthOfAReplacingSubscriptionAtTheSameSequence() {
+        ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
+        session.getSession().subscribeDepth(3, 1, 20);
+        session.getSession().subscribeDepth(3, 2, 20);
+        for (int levelCount : new int[] {1, 2}) {
+            link.deliver(
+                    new SubscriptionReplyEncoder(),
+                    reply -> reply.feed(FeedKind.DEPTH).marketId(3));
+            link.deliver(new DepthReplyEncoder(), depth -> {
+                var bids = depth.sequence(200).marketId(3).bidsCount(levelCount);
+                for (int index = 0; index < levelCount; index++) {
+                    bids.next().priceTicks(100 - index);
+                }
+                depth.asksCount(0);
+            });
+        }
+        advanceTime(1);
+        assertThat(eventSequences).containsExactly(200L, 200L);
+    }
+
+    @Test
     void dropsDepthThatIsOlderThanThatOfThePreviousGateway() {
         ScriptedLink link = answerLogin(LoginStatus.ACCEPTED, 0);
         session.getSession().subscribeDepth(3, 5, 20);

@@ -28,6 +28,9 @@ public final class Subscriptions {
         long nextSequence;
 
         long lastSequence = -1;
+        /** Distinguishes the depth snapshots at {@code lastSequence} that have different level counts. */
+        int lastDepthLength;
+
         boolean hasStarted;
         /** Events before the reply belong to a subscription that this one replaced. */
         boolean isAwaitingReply = true;
@@ -210,10 +213,12 @@ public final class Subscriptions {
             lastMarket = subscription.feed == FeedKind.MARKET && sequence == expectedSequence ? subscription : null;
         } else if (subscription.feed == FeedKind.DEPTH) {
             long sequence = StreamEvents.getSequence(buffer, offset);
-            if (sequence <= subscription.lastSequence) {
+            if (sequence < subscription.lastSequence
+                    || (sequence == subscription.lastSequence && length == subscription.lastDepthLength)) {
                 // The snapshot of a new gateway may be older than the last one of the previous gateway.
                 return;
             }
+            subscription.lastDepthLength = length;
             subscription.lastSequence = sequence;
         }
         listener.onEvent(subscription.feed, templateId, buffer, offset, length);
