@@ -316,6 +316,29 @@ class FeedTest {
         return nextSequence;
     }
 
+    @ParameterizedTest(name = "oldestSequence={0}")
+    @ValueSource(ints = {2, 11, 61, 100})
+    void sendsAGapOnlyToTheResumesWhoseEventsAreLost(int oldestSequence) {
+        publishThrough(100);
+        fixture.getFeedOperator().feedPort.oldestSequence = oldestSequence;
+        List<TestClient> clients = IntStream.rangeClosed(1, 100)
+                .mapToObj(index -> fixture.logIn(index, 0))
+                .toList();
+        for (int index = 0; index < clients.size(); index++) {
+            clients.get(index).subscribe(FeedKind.MARKET, index + 1);
+        }
+        fixture.advance(100);
+        publishThrough(101);
+        for (int index = 0; index < clients.size(); index++) {
+            List<String> frames = clients.get(index).takeReceived();
+            assertThat(frames)
+                    .startsWith(index + 1 < oldestSequence ? "MARKET GAP 101" : "MARKET ACTIVE " + (index + 1));
+            assertThat(frames.subList(1, frames.size())).noneMatch(frame -> frame.contains("GAP"));
+            assertThat(followStream(frames)).isEqualTo(102);
+        }
+        assertThat(fixture.getFeedOperator().feedPort.replayCount).isLessThan(30);
+    }
+
     @Test
     void keepsAClientWithOneBurstWhileSlowReadersExhaustTheMemory() {
         TestClient bursting = subscribe(0);

@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,7 @@ final class SequencedStream {
         void leaveReplayIfCaughtUp() {
             if (source.equals(replay) && isAnnounced && live.willDeliver(nextSequence)) {
                 source = live;
+                awaitsRequest = false;
                 replay.release();
             }
         }
@@ -159,6 +161,11 @@ final class SequencedStream {
 
     /** At most one request is in flight, so a burst of resumes costs the operator two replays and starves nobody. */
     private void requestReplay() {
+        requestReplay(UNKNOWN);
+    }
+
+    /** The waiting subscribers whose {@code nextSequence} is below {@code lowestSequence} get a later request. */
+    private void requestReplay(long lowestSequence) {
         isReplayDue = replay.pendingStartCount > 0 || replay.awaitsSequence;
         if (isReplayDue) {
             return;
@@ -166,8 +173,9 @@ final class SequencedStream {
         long minSequence = Long.MAX_VALUE;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
-            subscriber.awaitsRequest = false;
-            if (subscriber.source.equals(replay) && subscriber.nextSequence != UNKNOWN) {
+            subscriber.awaitsRequest &= subscriber.nextSequence < lowestSequence;
+            isReplayDue |= subscriber.awaitsRequest;
+            if (subscriber.source.equals(replay) && subscriber.nextSequence != UNKNOWN && !subscriber.awaitsRequest) {
                 minSequence = Math.min(minSequence, subscriber.nextSequence);
             }
         }
@@ -242,9 +250,15 @@ final class SequencedStream {
         upstream.mayHaveGap = false;
         upstream.awaitsSequence = false;
         upstream.isStarted = true;
+        long requestedSequence = upstream.nextSequence;
         // An operator that lags behind the previous one starts at events that were already delivered.
         upstream.nextSequence =
                 hasGap && nextSequence == UNKNOWN ? UNKNOWN : Math.max(upstream.nextSequence, nextSequence);
+        boolean isReplayRefused = hasGap
+                && upstream.equals(replay)
+                && requestedSequence != UNKNOWN
+                && requestedSequence != upstream.nextSequence;
+        long retrySequence = isReplayRefused ? deferLaterResumes(requestedSequence) : UNKNOWN;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
             if (subscriber.source.equals(upstream) && !subscriber.awaitsRequest) {
@@ -252,9 +266,29 @@ final class SequencedStream {
             }
             subscriber.leaveReplayIfCaughtUp();
         }
-        if (isReplayDue && replay.subscriberCount > 0) {
-            requestReplay();
+        if ((isReplayDue || retrySequence != UNKNOWN) && replay.subscriberCount > 0) {
+            requestReplay(retrySequence);
         }
+    }
+
+    /**
+     * Marks the resumes after {@code refusedSequence} for another request, because the source may hold their events.
+     * Returns their median {@code nextSequence}, or {@link #UNKNOWN} if there are none. Bisection limits the refused
+     * requests, each of which can cost the operator as much as a replay.
+     */
+    private long deferLaterResumes(long refusedSequence) {
+        var sequences = new LongArrayList();
+        for (int index = 0; index < subscribers.getSize(); index++) {
+            Subscriber subscriber = subscribers.get(index);
+            if (subscriber.source.equals(replay)) {
+                subscriber.awaitsRequest = subscriber.nextSequence > refusedSequence
+                        && (replay.nextSequence == UNKNOWN || subscriber.nextSequence < replay.nextSequence);
+                if (subscriber.awaitsRequest) {
+                    sequences.addLong(subscriber.nextSequence);
+                }
+            }
+        }
+        return sequences.isEmpty() ? UNKNOWN : sequences.longStream().sorted().toArray()[sequences.size() / 2];
     }
 
     private static void announceStart(Subscriber subscriber, long startSequence, boolean hasGap) {
