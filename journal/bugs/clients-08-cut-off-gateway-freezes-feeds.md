@@ -14,7 +14,7 @@ From 2 s on, `FeedStallMonitor` sends the subscribers `CutOff`, on which the rel
 closes their connections, for the clients that ignore the notice or know one gateway.
 
 **Cost.** A gateway cannot tell a lost majority from being cut off, so subscribers are also disconnected after 10 s without a majority.
-That starts the grace period of cancel-on-disconnect. A connection with unanswered requests stays open then, because `OutcomeUnknown` has
+A connection with cancel-on-disconnect stays open (new-sdk-04). A connection with unanswered requests stays open then, because `OutcomeUnknown` has
 promised it their results; it gets only the notices.
 
 **Tests.** `FeedContinuityTest.notifiesAndThenClosesOnlyTheSubscribersOfAGatewayThatIsCutOff` and the three after it. In the reproduction

@@ -60,6 +60,7 @@ final class ClientConnection implements FeedSink {
     /** The {@code LoginInput} of this connection. */
     byte @Nullable [] loginInput;
 
+    boolean cancelsOnDisconnect;
     int sessionId;
     int connectionId;
     int accountId;

@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
 
-/** Sends {@code CutOff} to the subscribers of a stalled feed, and later closes their connections. */
+/** Sends {@code CutOff} to the subscribers of a stalled feed, and later closes their connections unless that would start cancel-on-disconnect. */
 final class FeedStallMonitor {
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
@@ -42,7 +42,7 @@ final class FeedStallMonitor {
         // Such a session has had OutcomeUnknown, which promises the results on this connection.
         boolean awaitsMajority =
                 client.hasUnansweredRequests() && parts.admission().isMajorityLost();
-        if (durationNs >= STALL_TIMEOUT_NS && !awaitsMajority) {
+        if (durationNs >= STALL_TIMEOUT_NS && !awaitsMajority && !client.cancelsOnDisconnect) {
             parts.clients()
                     .close(
                             client,

@@ -118,6 +118,7 @@ final class SessionService {
             return;
         }
         long loginId = nextLoginId++;
+        client.cancelsOnDisconnect = login.cancelOnDisconnect() == Flag.YES;
         client.loginInput = new byte[Messages.HEADER_BYTES + LoginInputEncoder.BLOCK_LENGTH];
         MessageWriter.beginMessage(loginEncoder, new UnsafeBuffer(client.loginInput), 0)
                 .keyId(login.keyId())

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
@@ -211,6 +212,25 @@ class FeedContinuityTest {
 
         assertThat(subscriber.takeReceived()).endsWith("closing SESSION_LOST");
         assertThat(other.takeReceived()).containsOnly("heartbeat");
+    }
+
+    @Test
+    void notifiesButNeverClosesAStalledSubscriberWithCancelOnDisconnect() {
+        var subscriber = new TestClient(fixture);
+        subscriber.cancelOnDisconnect = Flag.YES;
+        subscriber.send(subscriber.encodeLogin(ShardFixture.KEY));
+        assertThat(fixture.leader.takeReceived()).endsWith("login");
+        fixture.acceptLogin(subscriber, ++sessionCount, 0);
+        assertThat(subscriber.takeReceived()).containsExactly("login ACCEPTED");
+        subscriber.subscribe(FeedKind.MARKET, 0);
+        fixture.advance(20);
+        fixture.operators.forEach(operator -> operator.isFrozen = true);
+        advanceWithHeartbeats(15, subscriber);
+        assertThat(subscriber.link.isOpen()).isTrue();
+
+        subscriber.takeReceived();
+        advanceWithHeartbeats(1, subscriber);
+        assertThat(subscriber.takeReceived()).contains(CUT_OFF);
     }
 
     @Test

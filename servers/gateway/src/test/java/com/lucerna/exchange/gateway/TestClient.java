@@ -6,6 +6,7 @@ import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import com.lucerna.exchange.gateway.MemoryNetwork.MemoryLink;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HelloDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadEncoder;
@@ -17,6 +18,7 @@ final class TestClient {
     final MemoryLink link;
     int sessionId;
     int connectionId;
+    Flag cancelOnDisconnect = Flag.NO;
     private final ShardFixture fixture;
     private final byte[] challenge = new byte[HelloDecoder.challengeLength()];
 
@@ -34,7 +36,10 @@ final class TestClient {
 
     byte[] encodeLogin(ApiKey key, int slot) {
         return encode(new LoginEncoder(), login -> {
-            login.keyId(key.keyId()).slot(slot).connectionNumber(1);
+            login.keyId(key.keyId())
+                    .slot(slot)
+                    .cancelOnDisconnect(cancelOnDisconnect)
+                    .connectionNumber(1);
             byte[] proof = key.computeLoginProof(challenge, login.buffer(), 0);
             login.putProof(proof, 0, proof.length);
         });
