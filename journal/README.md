@@ -50,14 +50,20 @@ cost, and its test. An id that starts with `new-` names a bug that was found whi
 | [new-clients-02](bugs/new-clients-02-position-risk-uses-old-tiers.md) | open | `v3/positionRisk` uses outdated margin tiers |
 | [new-core-01](bugs/new-core-01-no-grace-after-stalled-log-disks.md) | open | An outage through stalled log disks starts no grace period |
 | [new-core-03](bugs/new-core-03-leader-change-cancels-grace.md) | open | A change of leader during an outage of the gateways cancels the grace period |
+| [new-core-05](bugs/new-core-05-archive-stops-after-declare-lost.md) | open | The archive stores nothing after declare-lost with a rolled-back log |
 | [new-handoff-02](bugs/new-handoff-02-sealed-leader-never-hands-over.md) | open | A new cluster's leader that is cut off from the old one after SEAL never hands over |
+| [new-handoff-03](bugs/new-handoff-03-cut-link-and-slow-disk.md) | open | A cut link and a slow disk on the third operator depose every leader |
 | [new-money-02](bugs/new-money-02-book-read-waits-for-other-markets.md) | open | A book read waits for another market's mass cancel |
 | [new-money-03](bugs/new-money-03-basis-passes-collateral.md) | open | The collateral of a halted position leaves through the basis |
 | [new-money-04](bugs/new-money-04-one-gateway-upgrade-skips-archive.md) | open | With one gateway, `upgrade run` leaves the archives on the old release |
+| [new-money-05](bugs/new-money-05-halted-lot-blocks-every-close.md) | open | One lot in a halted market keeps an account under its margin from closing |
 | [new-ops-05](bugs/new-ops-05-going-back-stops-archive-and-registry.md) | open | Going back a release stops the archive or the registry |
+| [new-ops-10](bugs/new-ops-10-retire-after-an-early-restore.md) | open | The old cluster cannot be retired after a restore in the new cluster's first epoch |
 | [new-registry-01](bugs/new-registry-01-changes-without-receipt.md) | open | A rollback of both copies goes undetected if no receipt covers the lost changes |
 | [new-registry-06](bugs/new-registry-06-accept-loss-mints-redeposit.md) | open | Accepting a loss creates money for a claim or funding that was deposited |
 | [new-registry-07](bugs/new-registry-07-new-cluster-counts-incomplete-archive.md) | open | After an upgrade the new cluster counts an incomplete archive |
+| [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
+| [new-web-06](bugs/new-web-06-wrong-symbol-cancel-after-duplicate.md) | open | A cancel ignores its symbol after a pipelined duplicate |
 | [operations-03](bugs/operations-03-failed-retire-hides-next-cluster.md) | open | A failed `upgrade retire` retires a future cluster |
 | [operations-04](bugs/operations-04-interrupted-upgrade-start.md) | open | An interrupted `upgrade start` blocks every later upgrade |
 | [operations-06](bugs/operations-06-rolling-restart-stops-last-gateway.md) | open | A rolling restart stops the only running gateway |

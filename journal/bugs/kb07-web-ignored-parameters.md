@@ -13,7 +13,7 @@ An amend ignored `stopPrice` and `priceMatch`.
 otherwise by a read. `v1/leverage` accepts only the leverage in force. An amend refuses those terms. One case of the cancel
 remains: kb07-cancel-symbol.
 
-**Cost.** A cancel of an order that is not among those placements takes one more round trip, and is refused if its read is. A program
+**Cost.** A cancel of an order that is not among those placements takes one more round trip. A program
 that sets a lower leverage at its start gets error -4028.
 
 **Test.** `CallEffectTest`.

@@ -14,4 +14,4 @@ cannot take effect without it either.
 
 **Cost.** None.
 
-**Test.** The system test `UpgradeTest.abortsWithoutTheRegistry`.
+**Test.** The system test `UpgradeTest.announcementSucceedsAlthoughAnswersOfTheRegistryAreLost`, in `checkAbortWithoutTheRegistry`.

@@ -239,6 +239,26 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     }
 
     @Test
+    @ExpectedFailure(bug = "new-money-05", message = "closed lots")
+    void accountUnderItsMarginClosesALivePositionBesideOneHaltedLot() {
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        driver.administerExchange(new MarketParameters(3).encodeCommand());
+        reportPrice(2, 100);
+        reportPrice(3, 100);
+        createTrader(A, 2010);
+        createAmpleTraders(B);
+        executeTrade(A, B, 100, 100);
+        executeTrade(2, A, B, 100, 100);
+        executeTrade(3, A, B, 1, 100);
+        driver.administerExchange(Commands.encodeMarketMode(3, MarketMode.HALTED));
+        driver.advanceTime(5000);
+        reportPrice(1, 92);
+        reportPrice(2, 92);
+
+        assertThat(sellToColluder(1, 100, 91.99)).as("closed lots").isEqualTo(100);
+    }
+
+    @Test
     void accountClosesEachOfTwoStalePositionsNearTheMark() {
         parameters.indexTimeoutMs = 5000;
         applyParameters();

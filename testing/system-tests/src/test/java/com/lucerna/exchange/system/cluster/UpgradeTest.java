@@ -198,12 +198,14 @@ class UpgradeTest {
         assertThat(callsSincePost)
                 .containsExactly("postAnnouncement", "postAnnouncement", "getClusters", "getClusters");
         upgrade.abort();
+
+        // The same candidate serves again, because the deployment's port range has no room for an eighth generation.
+        checkAbortWithoutTheRegistry(green);
         upgrade.retire(green);
     }
 
-    @Test
-    void abortsWithoutTheRegistry() {
-        int green = createAbsentCandidate();
+    private static void checkAbortWithoutTheRegistry(int green) {
+        waitUntilNothingIsAnnounced();
         long announcementId = upgrade.announce(green, readLeaderReport().epoch() + 1000);
         Waits.waitUntil(
                 "the old cluster has logged the announcement",
@@ -217,7 +219,6 @@ class UpgradeTest {
 
         waitUntilNothingIsAnnounced();
         assertThat(upgrade.getAnnouncementState(announcementId)).isEqualTo(ClusterRecord.State.ABORTED);
-        upgrade.retire(green);
     }
 
     private static int createAbsentCandidate() {
