@@ -151,6 +151,10 @@ cost, and its test. An id that starts with `new-` names a bug that was found whi
 | [new-registry-04](bugs/new-registry-04-no-cluster-receipt-after-upgrade.md) | fixed | After an upgrade the operators hold no cluster receipt |
 | [new-registry-05](bugs/new-registry-05-runbook-waits-for-deposit-number.md) | fixed | The runbook for lost entries waits for a number that never comes |
 | [new-registry-08](bugs/new-registry-08-repair-forgotten-at-restart.md) | fixed | A second restart keeps an archive from repairing a damaged block |
+| [new-sdk-01](bugs/new-sdk-01-old-resume-causes-gap-for-others.md) | fixed | A resume that is too old causes a gap for other resumes |
+| [new-sdk-02](bugs/new-sdk-02-watched-book-outlives-unsubscribe.md) | fixed | WatchBook reports the book from before an unsubscribe |
+| [new-sdk-03](bugs/new-sdk-03-snapshot-of-latest-depth-subscription-dropped.md) | fixed | The SDK drops the snapshot of the latest subscribeDepth call |
+| [new-sdk-04](bugs/new-sdk-04-feed-stall-close-cancels-orders.md) | fixed | The close of a stalled feed cancels a session's orders |
 | [new-web-01](bugs/new-web-01-cancel-read-budget.md) | fixed | A cancel with a symbol is refused by the read budget |
 | [new-web-02](bugs/new-web-02-pipelined-cancels.md) | fixed | Pipelined cancels with a symbol get later calls refused |
 | [new-web-03](bugs/new-web-03-rejections-block-orders.md) | fixed | Rejected web orders lock an account out |
