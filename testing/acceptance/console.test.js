@@ -196,6 +196,13 @@ describe("the console", () => {
 
     await servers.killProcesses("gateway-0");
     await startServers(["operator-1-0", "operator-1-2"]);
+    // Without the third disk and the gateway, the two operators cannot rule out a rollback of their disks.
+    await expectText("#alarms", /Orders are refused, .* Start either operator-1-1 or gateway-0/);
+    await expectText("#banner.bad", /Trading has stopped Cluster 1 has no majority: 0 of 3 operators can vote/);
+    await startServers(["gateway-0"]);
+    await expectRunning();
+
+    await servers.killProcesses("gateway-0");
     await expectText("#banner.bad", /Trading has stopped No gateway answers/);
     await expectText("#rate", /^unknown$/);
     await expectText("[data-source=market].stale", /STALE.* ask 100\.00/);
