@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochClock;
 
@@ -53,6 +54,7 @@ final class WebFixture implements AutoCloseable {
     private final ScheduledExecutorService shardThread = Executors.newSingleThreadScheduledExecutor();
     final ScriptedShard shard = new ScriptedShard(shardThread);
     final ScriptedReads reads = new ScriptedReads(shard);
+    final AtomicInteger sessionCount = new AtomicInteger();
     final WebServer server;
     volatile long nowMs = 1_800_000_000_000L;
 
@@ -89,12 +91,15 @@ final class WebFixture implements AutoCloseable {
             var catalog = new MarketCatalog(new AsyncSession(group, observerOptions, new SessionListener() {}));
             return new AccountSessions(
                     catalog,
-                    key -> new WebAccount(
-                            group,
-                            clientNetwork,
-                            SessionOptions.createDefault(List.of(address), key),
-                            new UserStream(catalog, "USDT", clock),
-                            clock),
+                    key -> {
+                        sessionCount.incrementAndGet();
+                        return new WebAccount(
+                                group,
+                                clientNetwork,
+                                SessionOptions.createDefault(List.of(address), key),
+                                new UserStream(catalog, "USDT", clock),
+                                clock);
+                    },
                     clock,
                     1);
         });

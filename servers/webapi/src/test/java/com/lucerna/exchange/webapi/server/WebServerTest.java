@@ -42,6 +42,7 @@ class WebServerTest {
     @AfterEach
     void stopServer() {
         CloseHelper.closeAll(resources.reversed());
+        assertThat(fixture.sessionCount).as("sessions that calls opened").hasValue(0);
     }
 
     @Test

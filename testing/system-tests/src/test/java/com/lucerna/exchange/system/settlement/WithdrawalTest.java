@@ -157,7 +157,9 @@ class WithdrawalTest {
                 () -> trading.cluster
                         .getStatusClient()
                         .readStatus(Node.REGISTRY)
-                        .filter(status -> !status.path("alarms").isEmpty())
+                        .filter(status -> status.path("alarms")
+                                .toString()
+                                .contains("both copies of the journal lack confirmed entries"))
                         .isPresent());
         trading.runCommand("deposit", "--account", accountId, "--amount", "1").expectExitCode(5);
 
