@@ -51,6 +51,8 @@ cost, and its test. An id that starts with `new-` names a bug that was found whi
 | [new-core-01](bugs/new-core-01-no-grace-after-stalled-log-disks.md) | open | An outage through stalled log disks starts no grace period |
 | [new-core-03](bugs/new-core-03-leader-change-cancels-grace.md) | open | A change of leader during an outage of the gateways cancels the grace period |
 | [new-core-05](bugs/new-core-05-archive-stops-after-declare-lost.md) | open | The archive stores nothing after declare-lost with a rolled-back log |
+| [new-core-06](bugs/new-core-06-declare-lost-refuses-after-restore.md) | open | Declare-lost refuses after a restore from an operator or a backup |
+| [new-core-07](bugs/new-core-07-declare-lost-counts-declared-operator.md) | open | Declare-lost accepts the snapshot of the operator that it declares lost |
 | [new-handoff-02](bugs/new-handoff-02-sealed-leader-never-hands-over.md) | open | A new cluster's leader that is cut off from the old one after SEAL never hands over |
 | [new-handoff-03](bugs/new-handoff-03-cut-link-and-slow-disk.md) | open | A cut link and a slow disk on the third operator depose every leader |
 | [new-money-02](bugs/new-money-02-book-read-waits-for-other-markets.md) | open | A book read waits for another market's mass cancel |
@@ -62,6 +64,7 @@ cost, and its test. An id that starts with `new-` names a bug that was found whi
 | [new-registry-01](bugs/new-registry-01-changes-without-receipt.md) | open | A rollback of both copies goes undetected if no receipt covers the lost changes |
 | [new-registry-06](bugs/new-registry-06-accept-loss-mints-redeposit.md) | open | Accepting a loss creates money for a claim or funding that was deposited |
 | [new-registry-07](bugs/new-registry-07-new-cluster-counts-incomplete-archive.md) | open | After an upgrade the new cluster counts an incomplete archive |
+| [new-sdk-05](bugs/new-sdk-05-timeout-removes-shared-subscription.md) | open | The timeout of one subscribe call removes a later call's subscription |
 | [new-web-05](bugs/new-web-05-pipelined-amends-refuse-later-calls.md) | open | Pipelined amends and algo cancels get later calls refused |
 | [new-web-06](bugs/new-web-06-wrong-symbol-cancel-after-duplicate.md) | open | A cancel ignores its symbol after a pipelined duplicate |
 | [operations-03](bugs/operations-03-failed-retire-hides-next-cluster.md) | open | A failed `upgrade retire` retires a future cluster |
