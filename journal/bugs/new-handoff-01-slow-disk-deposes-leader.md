@@ -9,5 +9,5 @@ no other majority existed. The longest gap grew from 4.7 s to 25.7 s.
 A leader cannot tell a dead operator from one that only it cannot reach. So it no longer steps down; a follower starts the election
 when a pre-vote shows that the missing operator is up.
 
-It leaves [new-handoff-03](new-handoff-03-cut-link-and-slow-disk.md).
+It costs no speed and changes no message. It left [new-handoff-03](new-handoff-03-cut-link-and-slow-disk.md).
 `RecoveryTest.leaderStaysWhileItsOnlyMajorityHasASlowDisk` shows it.

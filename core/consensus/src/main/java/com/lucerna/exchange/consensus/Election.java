@@ -152,12 +152,13 @@ final class Election {
     void onPreVoteRequest(int candidateId, long term, LogPosition candidateLast) {
         if (state.isLeaderBlocked()) {
             // The candidate is up and lacks the leader, so it may complete a majority. This node has the longer log.
-            state.recordLeaderLoss("was blocked by a stalled disk");
+            state.recordBlockedLeader();
             startElection();
         }
         LogPosition ownLast = state.getLastPosition();
         boolean isEligible = term > state.getTerm()
                 && !state.hasLiveLeader()
+                && !hasMajorityOfVotes()
                 && (candidateId == supportedId || state.getNowNs() >= supportDeadlineNs);
         boolean isTieWon = isFirstAttempt
                 && state.getRole() == RaftRole.PRE_CANDIDATE
@@ -215,11 +216,13 @@ final class Election {
         return recovery.canVoteFor(candidateLast) && candidateLast.isAtLeast(state.getLastPosition());
     }
 
+    /** Such a candidate leads as soon as its own vote is synced, and could give no other vote before that. */
+    private boolean hasMajorityOfVotes() {
+        return candidateTerm != 0 && candidateTerm == state.getTerm() && state.isMajority(voteMask);
+    }
+
     private boolean tryBecomeLeader() {
-        if (candidateTerm == 0
-                || candidateTerm != state.getTerm()
-                || !state.isMajority(voteMask)
-                || !state.log.isTermAndVoteDurable()) {
+        if (!hasMajorityOfVotes() || !state.log.isTermAndVoteDurable()) {
             return false;
         }
         candidateTerm = 0;

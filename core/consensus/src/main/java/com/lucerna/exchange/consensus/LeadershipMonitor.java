@@ -109,7 +109,7 @@ final class LeadershipMonitor {
         long durableIndex = state.log.getDurableIndex();
         boolean isSyncing = durableIndex != lastDurableIndex || durableIndex >= state.getCommitIndex();
         lastDurableIndex = durableIndex;
-        if (isSyncing && !replication.isLogFull()) {
+        if ((isSyncing || state.hasBlockedLeader()) && !replication.isLogFull()) {
             logHealthyNs = nowNs;
         } else if (nowNs - logHealthyNs > SyncProgress.ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
             logHealthyNs = nowNs;

@@ -50,6 +50,9 @@ final class NodeState {
     private long majorityContactNs;
     private long leaderUnblockedNs;
 
+    /** Whether this node's stalled disk blocked a leader, and none has had a majority without this node since. */
+    private boolean hasBlockedLeader;
+
     NodeState(RaftConfig config, RaftLog log, RaftListener listener, NanoClock clock, long incarnation) {
         this.config = config;
         this.log = log;
@@ -200,6 +203,7 @@ final class NodeState {
         isLeaderConnected = true;
         leaderContactNs = nowNs;
         activeVoterMask = voterMask;
+        hasBlockedLeader &= !hasLeaderWithMajorityExcluding(config.nodeId());
         if (isMajority(voterMask)) {
             lastMajorityMask = voterMask;
             majorityContactNs = nowNs;
@@ -255,6 +259,17 @@ final class NodeState {
     /** Returns whether stalled disks leave this follower's leader no majority. One that hears none steps down sooner. */
     boolean isLeaderBlocked() {
         return !isLeader() && hasLiveLeader() && nowNs - leaderUnblockedNs > 2 * getElectionTimeoutNs();
+    }
+
+    /** Call it before the election that replaces a blocked leader. */
+    void recordBlockedLeader() {
+        hasBlockedLeader = (activeVoterMask & (1 << config.nodeId())) == 0;
+        recordLeaderLoss("was blocked by a stalled disk");
+    }
+
+    /** Returns whether the previous leader needed this node's stalled disk, as a successor probably would again. */
+    boolean hasBlockedLeader() {
+        return hasBlockedLeader;
     }
 
     boolean hasLeaderWithMajorityExcluding(int nodeId) {

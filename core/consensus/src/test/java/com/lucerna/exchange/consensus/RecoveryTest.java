@@ -2,7 +2,6 @@ package com.lucerna.exchange.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -265,7 +264,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-handoff-03", message = "leaders during the faults")
     void leadershipSettlesWithACutLinkAndASlowDiskOnTheThirdNode() {
         cluster.isBlocked[leaderId][laggingId] = true;
         cluster.isBlocked[laggingId][leaderId] = true;
