@@ -63,9 +63,12 @@ public final class CandidateHealth {
         peerMasks[peerId] = ReadinessDefect.NO_STATE.bit;
     }
 
-    /** Records the highest position that a connected blue operator has verified, or 0 if none is connected. */
+    /**
+     * Records the highest position that a connected blue operator has verified, or 0 if none is connected. Blue's position
+     * stands still while it decides after SEAL, so any status counts as progress then.
+     */
     void recordSourcePosition(long position, long nowNs) {
-        if (position > sourcePosition) {
+        if (position > sourcePosition || (position > 0 && isSealed())) {
             lastSourceProgressNs = nowNs;
         }
         sourcePosition = position;
@@ -123,8 +126,9 @@ public final class CandidateHealth {
     /** Call it periodically on an operator whose cluster is not active yet. */
     void handOverIfUnfit(long nowNs) {
         int ownMask = getOwnMask(nowNs);
-        boolean canHandOver =
-                ownMask != 0 && raft.canPropose() && replica.getSubmittedState().getPhase() != HandoffPhase.SEALED;
+        // After SEAL, a change of leader delays the outcome unless this operator cannot receive it.
+        int defectMask = isSealed() ? ownMask & ReadinessDefect.IMPORT_STALLED.bit : ownMask;
+        boolean canHandOver = defectMask != 0 && raft.canPropose();
         int successorId = canHandOver ? findFitPeer() : RaftNode.NO_NODE;
         if (successorId == RaftNode.NO_NODE) {
             lastFitNs = nowNs;
@@ -132,6 +136,10 @@ public final class CandidateHealth {
             lastFitNs = nowNs;
             raft.transferLeadership(successorId, describeMask(ownMask));
         }
+    }
+
+    private boolean isSealed() {
+        return replica.getSubmittedState().getPhase() == HandoffPhase.SEALED;
     }
 
     private int findFitPeer() {

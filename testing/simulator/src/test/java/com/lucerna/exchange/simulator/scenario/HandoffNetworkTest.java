@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,7 +73,6 @@ class HandoffNetworkTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-handoff-02", message = "active operators of green during the cuts")
     void sealedGreenLeaderThatIsCutOffFromBlueHandsOver() {
         var activeCount = new AtomicLong();
         assertPasses(3, EPOCH_LENGTH_MS, simulation -> {
