@@ -50,8 +50,10 @@ final class BoundedWorkTest extends ScenarioSupport {
         assertThat(driver.queryAccount(B).openOrderCount()).isZero();
     }
 
-    @Test
-    void ordersReachTheLiquidityBehindAPendingMassCancel() {
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {3, 4})
+    void ordersReachTheLiquidityBehindAPendingMassCancel(int rulesVersion) {
+        executor.setRulesVersion(rulesVersion);
         createAmpleTraders(A, B, C);
         sendCommands(
                 A,
@@ -65,9 +67,14 @@ final class BoundedWorkTest extends ScenarioSupport {
         placeOrder(B, Side.SELL, 2, 100);
         placeOrder(C, Side.BUY, 7, 103, order -> order.timeInForce = TimeInForce.FOK);
         assertThat(driver.queryMarket(1).restingOrderCount()).isGreaterThan(2000);
-        assertThat(placeOrder(C, Side.BUY, 7, 103).status()).isEqualTo(OrderStatus.OPEN);
+        assertThat(placeOrder(C, Side.BUY, 7, 103).status())
+                .isEqualTo(rulesVersion == 3 ? OrderStatus.CANCELLED : OrderStatus.OPEN);
         assertThat(takeTrades()).containsExactly("5@101", "2@100", "1@101", "4@103", "6@103");
-        assertThat(describeBook()).isEqualTo("1@103 |");
+        if (rulesVersion == 3) {
+            assertThat(driver.queryMarket(1).restingOrderCount()).isGreaterThan(2000);
+        } else {
+            assertThat(describeBook()).isEqualTo("1@103 |");
+        }
     }
 
     @Test

@@ -60,8 +60,10 @@ final class LimitsTest extends ScenarioSupport {
         assertThat(describeBook()).isEqualTo("| 88@100");
     }
 
-    @Test
-    void voidedOrdersLeaveInSlicesAndCannotTrade() {
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @CsvSource({"3, | 7@106", "4, 1@105 | 7@106"})
+    void voidedOrdersLeaveInSlicesAndCannotTrade(int rulesVersion, String expectedBook) {
+        executor.setRulesVersion(rulesVersion);
         createAmpleTraders(A, B);
         sendCommands(
                 A, 1700, index -> createOrder(Side.SELL, 1, 100 + index % 3).encodeCommand());
@@ -75,7 +77,7 @@ final class LimitsTest extends ScenarioSupport {
         assertThat(placeOrder(B, Side.BUY, 1, 105).filledLots()).isZero();
         assertThat(placeOrder(A, Side.SELL, 7, 106).code()).isEqualTo(ResultCode.OK);
         driver.drainPendingWork();
-        assertThat(describeBook()).isEqualTo("1@105 | 7@106");
+        assertThat(describeBook()).isEqualTo(expectedBook);
     }
 
     @Test
