@@ -6,6 +6,7 @@ import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
+import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.List;
@@ -13,8 +14,43 @@ import org.junit.jupiter.api.Test;
 
 final class BasisCollusionScenarioTest extends ScenarioSupport {
     @Test
-    @ExpectedFailure(bug = "new-money-03", message = "cash that covers the halted position")
     void collateralOfAHaltedPositionCannotLeaveThroughTheBasis() {
+        openLiveAndHaltedPositions();
+        assertThat(driver.queryAccount(A).withdrawable()).isZero();
+        double markPrice = steerMark(99, 99.6);
+
+        assertThat(markPrice).isLessThan(99.6);
+        assertThat(sellToColluder(markPrice)).isZero();
+        assertThat(sellToColluder(100)).isEqualTo(1_800);
+        assertThat(getCash(A)).as("cash that covers the halted position").isEqualTo(convertToCash(10_000));
+    }
+
+    @Test
+    void raisedMarkFreesNoCollateralOfAHaltedPosition() {
+        openLiveAndHaltedPositions();
+        assertThat(steerMark(100.4, 101)).isGreaterThan(100.4);
+
+        placeOrder(B, Side.BUY, 1, 99.99);
+        assertThat(placeOrder(A, Side.SELL, 1, 99.99, order -> order.timeInForce = TimeInForce.IOC)
+                        .filledLots())
+                .isZero();
+        assertThat(sellToColluder(100)).isEqualTo(1_800);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-money-03", message = "equity at the index")
+    void liquidationAtASteeredMarkPassesNoCollateralOfAHaltedPosition() {
+        openLiveAndHaltedPositions();
+        reportPrice(1, 97.5);
+        long equity = driver.queryAccount(A).equity();
+        steerMark(96, 97);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+        assertThat(getCash(A)).as("equity at the index").isEqualTo(equity);
+    }
+
+    private void openLiveAndHaltedPositions() {
         parameters.maxBasisPpm = 5_000;
         parameters.tiers = List.of(new MarketParameters.Tier(0, 50_000));
         applyParameters();
@@ -25,20 +61,24 @@ final class BasisCollusionScenarioTest extends ScenarioSupport {
         executeTrade(A, B, 1_800, 100);
         executeTrade(2, A, C, 100, 100);
         driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
-        assertThat(driver.queryAccount(A).withdrawable()).isZero();
+    }
 
-        // B's quotes lower the mark while the index is constant.
-        placeOrder(B, Side.BUY, 1, 99);
-        placeOrder(B, Side.SELL, 1, 99.6);
+    /** Lets B's quotes move the mark while the index is constant, and returns the mark. */
+    private double steerMark(double bidPrice, double askPrice) {
+        double indexPrice = driver.queryMarket(1).indexPriceTicks() / 100.0;
+        placeOrder(B, Side.BUY, 1, bidPrice);
+        placeOrder(B, Side.SELL, 1, askPrice);
         for (int sampleIndex = 0; sampleIndex < 25; sampleIndex++) {
             driver.advanceTimeWithoutOutage(1_000);
-            reportPrice(1, 100);
+            reportPrice(1, indexPrice);
         }
         driver.sendCommand(B, Commands.encodeMassCancel(0, SideFilter.BOTH));
-        double markPrice = driver.queryMarket(1).markPriceTicks() / 100.0;
-        placeOrder(B, Side.BUY, 1_800, markPrice);
-        placeOrder(A, Side.SELL, 1_800, markPrice, order -> order.isReduceOnly = true);
+        return driver.queryMarket(1).markPriceTicks() / 100.0;
+    }
 
-        assertThat(getCash(A)).as("cash that covers the halted position").isEqualTo(convertToCash(10_000));
+    private long sellToColluder(double price) {
+        placeOrder(B, Side.BUY, 1_800, price);
+        return placeOrder(A, Side.SELL, 1_800, price, order -> order.isReduceOnly = true)
+                .filledLots();
     }
 }

@@ -126,17 +126,38 @@ final class GainHoldScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void accountUnderItsMarginKeepsTheMarginOfItsOtherPositions() {
+    void accountUnderItsMarginKeepsTheEquityShareOfItsOtherPositions() {
         createTrader(LAST, 11_000);
         createTrader(B, 50_000);
         executeTrade(LAST, B, 1000, 100);
         executeTrade(2, LAST, B, 100, 100);
-        placeOrder(B, Side.BUY, 1000, 89.4);
+        placeOrder(B, Side.BUY, 1000, 89.38);
         driver.advanceTime(5000);
         reportPrice(1, 93);
-        assertThat(placeOrder(LAST, Side.SELL, 1000, 89.4).filledLots()).isZero();
-        placeOrder(B, Side.BUY, 1000, 89.5);
-        assertThat(placeOrder(LAST, Side.SELL, 1000, 89.5).filledLots()).isEqualTo(1000);
+        assertThat(placeOrder(LAST, Side.SELL, 1000, 89.38).filledLots()).isZero();
+        placeOrder(B, Side.BUY, 1000, 89.39);
+        assertThat(placeOrder(LAST, Side.SELL, 1000, 89.39).filledLots()).isEqualTo(1000);
+    }
+
+    /** No move after the first scan is large enough to begin a hold, and the next scan reaches the account last. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closeUnderTheMarginHoldsTheGainsOfTheNextSmallMove(boolean isMaker) {
+        createTrader(LAST, 2100);
+        createTrader(B, 50_000);
+        createTrader(C, 50_000);
+        executeTrade(LAST, B, 200, 100);
+        executeTrade(2, LAST, C, 10, 100);
+        reportPrice(1, 94.5);
+        driver.drainPendingWork();
+        reportPrice(1, 92.7);
+        placeOrder(isMaker ? LAST : B, isMaker ? Side.SELL : Side.BUY, 200, 89.7);
+        assertThat(placeOrder(isMaker ? B : LAST, isMaker ? Side.BUY : Side.SELL, 200, 89.7)
+                        .filledLots())
+                .isEqualTo(200);
+        reportPrice(2, 98.1);
+
+        assertThat(driver.queryAccount(C).withdrawable()).isEqualTo(convertToCash(50_000 - 98.1));
     }
 
     /** Leaves LAST with 10,000 lots in the halted market 2, and the equity that remains after market 1 moves. */

@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -62,6 +63,22 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         assertThat(getPositionLots(A)).isZero();
         assertThat(getCash(A) + getCash(B)).isEqualTo(convertToCash(42_000));
         assertThat(getCash(FUND)).isEqualTo(convertToCash(100_000));
+    }
+
+    @Test
+    void fundPaysForTheDeficitOfAPriceGapAndAsMuchSlippageUnderRulesVersion3() {
+        executor.setRulesVersion(RulesVersion.V3);
+        createTrader(A, 1000);
+        createAmpleTraders(B);
+        driver.depositCash(FUND, convertToCash(5000));
+        executeTrade(A, B, 100, 100);
+        placeOrder(B, Side.BUY, 60, 88);
+        placeOrder(B, Side.BUY, 40, 87.99);
+        driver.takeOutputs();
+        reportPrice(1, 89);
+        assertThat(takeTrades()).containsExactly("60@88", "40@89");
+        assertThat(getCash(A)).isZero();
+        assertThat(getCash(FUND)).isEqualTo(convertToCash(4840));
     }
 
     @Test
@@ -239,7 +256,6 @@ final class SolvencyScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-money-05", message = "closed lots")
     void accountUnderItsMarginClosesALivePositionBesideOneHaltedLot() {
         driver.administerExchange(new MarketParameters(2).encodeCommand());
         driver.administerExchange(new MarketParameters(3).encodeCommand());
@@ -256,6 +272,24 @@ final class SolvencyScenarioTest extends ScenarioSupport {
         reportPrice(2, 92);
 
         assertThat(sellToColluder(1, 100, 91.99)).as("closed lots").isEqualTo(100);
+    }
+
+    /** The equity is 400, so a liquidation of either position could lose 200, which is 2 for each lot. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 100})
+    void accountUnderItsMarginClosesAtAnyPriceThatALiquidationWouldAccept(long lots) {
+        driver.administerExchange(new MarketParameters(2).encodeCommand());
+        reportPrice(2, 100);
+        createTrader(A, 2000);
+        createAmpleTraders(B);
+        executeTrade(A, B, 100, 100);
+        executeTrade(2, A, B, 100, 100);
+        driver.advanceTime(5000);
+        reportPrice(1, 92);
+        reportPrice(2, 92);
+        assertThat(sellToColluder(1, lots, 89.99)).isZero();
+        assertThat(sellToColluder(1, lots, 90)).isEqualTo(lots);
+        assertThat(sellToColluder(2, lots, 90)).isEqualTo(lots);
     }
 
     @Test

@@ -250,12 +250,10 @@ final class Matching {
                             .compareTo(multiply(Math.min(account.computeEquity(), previousMargin), maintenanceMargin))
                     >= 0;
             long priceLoss =
-                    market.computeNotional(priceTicks - market.markTicks, Arithmetic.getSign(order.side) * lots);
-            boolean mustCloseOthersFirst = market.isLive(state.steadyMs)
-                    && account.getNonzeroPositions().stream().anyMatch(other -> !other.market.isLive(state.steadyMs));
+                    market.computeNotional(priceTicks - getFairTicks(market), Arithmetic.getSign(order.side) * lots);
             if (state.hasRules(RulesVersion.V4)
                     && priceLoss + otherPartyRebate
-                            > (mustCloseOthersFirst ? 0 : (previousMargin - maintenanceMargin) / 10)
+                            > (market.isLive(state.steadyMs) ? 0 : (previousMargin - maintenanceMargin) / 10)
                     && !keepsOtherCollateral(account, filled, market)) {
                 return false;
             }
@@ -273,17 +271,45 @@ final class Matching {
     private boolean keepsOtherCollateral(Account account, Account filled, Market market) {
         Account closed = account.simulateFill(market, Side.BUY, market.markTicks, 0, 0);
         closed.positions.remove(market.id);
-        long otherCollateral = closed.computeCollateral(state.steadyMs);
+        long otherCollateral = closed.getNonzeroPositions().stream()
+                .filter(other -> !other.market.isLive(state.steadyMs))
+                .mapToLong(Position::computeNotional)
+                .sum();
+        if (otherCollateral == 0) {
+            return true;
+        }
         long margin = account.computeMaintenanceMargin() - closed.computeMaintenanceMargin();
         long filledMargin = filled.computeMaintenanceMargin() - closed.computeMaintenanceMargin();
-        long freeEquity = account.computeEquity() - otherCollateral;
-        long filledFreeEquity = filled.computeEquity() - otherCollateral;
+        long freeEquity = computeFairEquity(account) - otherCollateral;
+        long filledFreeEquity = computeFairEquity(filled) - otherCollateral;
         return filledFreeEquity >= 0
                 && multiply(filledFreeEquity, margin).compareTo(multiply(Math.min(freeEquity, margin), filledMargin))
                         >= 0;
     }
 
+    /** Returns the price that traders cannot steer: the index of a live market, and the mark of another. */
+    private long getFairTicks(Market market) {
+        return market.isLive(state.steadyMs) ? market.indexTicks : market.markTicks;
+    }
+
+    private long computeFairEquity(Account account) {
+        return account.getNonzeroPositions().stream()
+                .mapToLong(position -> position.market.computeNotional(
+                        getFairTicks(position.market) - position.market.markTicks, position.lots))
+                .reduce(account.computeEquity(), Math::addExact);
+    }
+
+    private static boolean isUnderMargin(Account account) {
+        return account.computeEquity() < account.computeMaintenanceMargin();
+    }
+
     void executeTrade(Order maker, EventWriter.Fill takerFill) {
+        if (state.hasRules(RulesVersion.V4)
+                && (isUnderMargin(maker.account)
+                        || (takerFill.kind() == FillKind.TAKER && isUnderMargin(takerFill.account())))) {
+            state.solvency.beginHold(true);
+            state.isScanRequested = true;
+        }
         long lots = takerFill.lots();
         recordFill(maker, maker.priceTicks, lots);
         state.fillCount++;

@@ -160,6 +160,18 @@ public final class MarginCalculator {
     }
 
     /**
+     * Must precede a fill of the position in the book. An account under its maintenance margin can lose so much by it
+     * that a small move of another market bankrupts it before the scan arrives.
+     */
+    public void holdGainsIfUnderMargin(long position) {
+        if (state.hasRules(RulesVersion.V4)
+                && !meetsMaintenanceMargin(accounts.getAccount(PositionRecord.ACCOUNT_ID.get(position)))) {
+            hold.holdForNextScan();
+            state.requestRiskScan();
+        }
+    }
+
+    /**
      * The fill check of the party on {@code side}. A dry run passes the changes of lots and equity from the fills that it
      * has simulated for this position; otherwise both are 0.
      */
@@ -198,13 +210,20 @@ public final class MarginCalculator {
                                 + computeCollateral(market, newLots)) {
             return false;
         }
-        if (isReducing
-                && state.hasRules(RulesVersion.V4)
-                && computeOtherPartyGain(trade, side) > computeTolerableGain(market, account, oldMargin - newMargin)) {
-            // The collateral of the other positions is not this fill's to lose.
-            long otherCollateral = computeCollateral(account) - computeCollateral(market, storedLots);
-            if (newEquity - otherCollateral
-                    < computeRequiredEquity(oldEquity - otherCollateral, oldMargin - otherMargin, newPositionMargin)) {
+        if (isReducing && needsFullCollateral && state.hasRules(RulesVersion.V4)) {
+            // The collateral of other positions that cannot be liquidated is not this fill's to lose.
+            boolean isLive = market.isLive(state.getSteadyMs());
+            long nonLiveNotional =
+                    computeNonLiveNotional(account) - (isLive ? 0 : computeCollateral(market, storedLots));
+            long freeEquity =
+                    oldEquity - nonLiveNotional - computeBasisGain(account) - computeBasisGain(market, pendingLots);
+            long freeChange = equityChange - computeBasisGain(market, newLots - oldLots);
+            long rebate = side == trade.takerSide ? Math.max(0, -trade.computeMakerFee()) : 0;
+            long otherPartyGain = rebate - freeChange - fee;
+            if (nonLiveNotional > 0
+                    && otherPartyGain > (isLive ? 0 : (oldMargin - newMargin) / 10)
+                    && freeEquity + freeChange
+                            < computeRequiredEquity(freeEquity, oldMargin - otherMargin, newPositionMargin)) {
                 return false;
             }
         }
@@ -224,18 +243,21 @@ public final class MarginCalculator {
         return Math.max(0, Math.min(AccountRecord.CASH.get(account) - owedFunding, freeEquity));
     }
 
-    /** Returns what the price, with a maker's rebate, adds to the equity of the party that is not on {@code side}. */
-    private static long computeOtherPartyGain(Trade trade, int side) {
-        long rebate = side == trade.takerSide ? Math.max(0, -trade.computeMakerFee()) : 0;
-        return rebate - trade.computeEquityChange(side);
+    /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */
+    private long computeBasisGain(long account) {
+        long gain = 0;
+        for (int marketId = 0;
+                (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {
+            long position = accounts.getPosition(AccountRecord.ACCOUNT_ID.get(account), marketId);
+            gain += computeBasisGain(markets.getMarket(marketId), PositionRecord.LOTS.get(position));
+        }
+        return gain;
     }
 
-    /**
-     * Returns the spread that a close may pay out of any equity, so that an account with several positions can close them.
-     * An account with positions in markets that are not live must close those first.
-     */
-    private long computeTolerableGain(Market market, long account, long freedMargin) {
-        return market.isLive(state.getSteadyMs()) && computeNonLiveNotional(account) > 0 ? 0 : freedMargin / 10;
+    private long computeBasisGain(Market market, long lots) {
+        return market.isLive(state.getSteadyMs())
+                ? market.getNotional(lots, market.getMarkTicks() - MarketRecord.INDEX_PRICE_TICKS.get(market.record))
+                : 0;
     }
 
     /** Returns the notional of the account's positions in markets that are not live. */

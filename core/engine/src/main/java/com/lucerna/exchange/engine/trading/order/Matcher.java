@@ -122,6 +122,7 @@ public final class Matcher {
         Market market = terms.market;
         long position = openOrders.getPosition(maker);
         long makerOrderId = OrderRecord.ORDER_ID.get(maker);
+        margin.holdGainsIfUnderMargin(position);
         openOrders.fillOrder(maker, market, terms.lots, terms.priceTicks);
         int remainingLots = OrderRecord.getRemainingLots(maker);
         events.emitTradeEvent(terms, tradeKind, makerOrderId, takerOrderId, remainingLots);
@@ -204,6 +205,7 @@ public final class Matcher {
             return OrderReason.MARGIN;
         }
         long takerOrderId = OrderRecord.ORDER_ID.get(taker);
+        margin.holdGainsIfUnderMargin(position);
         fillMaker(trade, maker, FillKind.TAKER, takerOrderId);
         openOrders.fillOrder(taker, market, trade.lots, trade.priceTicks);
         ledger.applyFill(trade, position, trade.takerSide, FillKind.TAKER, takerOrderId, fee);
