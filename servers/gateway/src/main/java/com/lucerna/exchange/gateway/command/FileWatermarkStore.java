@@ -3,6 +3,7 @@ package com.lucerna.exchange.gateway.command;
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
 import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
@@ -74,10 +76,24 @@ final class FileWatermarkStore implements WatermarkStore, AutoCloseable {
         saved.generations().forEach(this::saveGeneration);
         // The copy that a record's first write replaces may be its later one.
         writeFile();
-        Files.deleteIfExists(previousFile);
-        if (restored.isPresent()) {
+        if (generationFile.isSaved()) {
+            Files.deleteIfExists(previousFile);
+        } else if (saved.memoryId() != 0) {
+            linkMemoryFile(previousFile);
+        } else {
+            Files.delete(getMemoryFile());
+            throw new UserInputException("cannot create witness.json in " + dataDirectory
+                    + ", without which a restart would forget what this gateway has released");
+        }
+        if (restored.isPresent() && file.isSaved()) {
             RestoredGateway.deleteMarker(dataDirectory);
         }
+    }
+
+    /** The data directory may still name {@code previousFile}, so the next start must find this start's memory there too. */
+    private void linkMemoryFile(Path previousFile) throws IOException {
+        Path temporaryFile = Files.createLink(Path.of(getMemoryFile() + ".tmp"), getMemoryFile());
+        Files.move(temporaryFile, previousFile, StandardCopyOption.ATOMIC_MOVE);
     }
 
     Path getMemoryFile() {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.gateway.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
@@ -21,6 +22,7 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -151,6 +153,27 @@ class RegistryClusterDirectoryTest {
             assertThat(restarted.loadGenerations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
         }
         assertThat(store.getMemoryFile()).doesNotExist();
+    }
+
+    @Test
+    void keepsWhatItWitnessedWhileItsFilesCannotBeSaved() throws IOException {
+        new FileWatermarkStore(directory).createWriter().saveWatermark(1, 3, 5, 50);
+        // A file of another size is replaced through its temporary file.
+        Files.writeString(directory.resolve("witness.json"), " ", StandardOpenOption.APPEND);
+        Path obstacle = Files.createDirectories(directory.resolve("witness.json.tmp/obstacle"));
+        var store = new FileWatermarkStore(directory);
+        store.createWriter().saveWatermark(1, 3, 6, 51);
+        Files.delete(obstacle);
+
+        assertThat(restartAndLoadWatermark()).isEqualTo(new Watermark(1, 3, 6, 51));
+        Files.delete(store.getMemoryFile());
+    }
+
+    @Test
+    void refusesAFirstStartThatCannotNameItsMemoryFile() throws IOException {
+        Files.createDirectories(directory.resolve("witness.json.tmp/obstacle"));
+
+        assertThatThrownBy(() -> new FileWatermarkStore(directory)).hasMessageContaining("cannot create witness.json");
     }
 
     @Test
