@@ -1,6 +1,6 @@
 # kb16: A failover exceeds 300 ms while the election timeout is still raised
 
-State: open.
+State: fixed.
 
 The simulator found it with seed 1035972. Later changes shifted that seed, which now passes, but the bug remains.
 
@@ -9,7 +9,10 @@ The simulator found it with seed 1035972. Later changes shifted that seed, which
 **Cause.** `ElectionTimeout` doubles after three delays, up to 16 times its setting, and halves only once in 5 s. That prevents [repeated
 elections](../starved-cpus.md), and slows a failover meanwhile.
 
-No fix has been tried yet.
+**Fix.** Starvation makes heartbeats late all the time. So after 10 configured timeouts in which none was late, by default 1 s, the timeout returns to its setting at once.
+The slow halving remains for delays that only shrink.
 
-**Test.** `SlowOperatorTest.failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms`, an expected failure. Its script passes if the failure comes 20 s
-after the pauses.
+**Cost.** Delays that come in bursts over 1 s apart, with punctual heartbeats between them, meet the configured timeout each time, and can each cause an election.
+A failure within 1 s of repeated delays still waits for the raised timeout: nothing tells it from one more of those delays.
+
+**Test.** `SlowOperatorTest.failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms`. `StarvationTest` still bounds the elections.

@@ -17,6 +17,9 @@ final class ElectionTimeout {
     /** After a late heartbeat the halved timeout is unused for this multiple of its silence: 7 to 25 s by default. */
     private static final int PUNCTUAL_TIME_PER_SILENCE = 500;
 
+    /** The time, in configured timeouts, after which punctual heartbeats show that the delays have ended altogether. */
+    private static final int RESET_INTERVAL_TIMEOUTS = 10;
+
     private final long configuredNs;
     private long timeoutNs;
     private long lastSilenceNs;
@@ -25,6 +28,7 @@ final class ElectionTimeout {
     private long takeoverEndNs;
     private long halvingDeadlineNs;
     private long punctualFromNs;
+    private long lastLatenessNs;
 
     ElectionTimeout(long configuredNs) {
         this.configuredNs = configuredNs;
@@ -60,6 +64,11 @@ final class ElectionTimeout {
                     punctualFromNs, nowNs + PUNCTUAL_TIME_PER_SILENCE * Math.min(lastSilenceNs, configuredNs / 2));
         }
         lastSilenceNs = silenceNs;
+        if (silenceNs > configuredNs / 7) {
+            lastLatenessNs = nowNs;
+        } else if (nowNs - lastLatenessNs > RESET_INTERVAL_TIMEOUTS * configuredNs) {
+            timeoutNs = configuredNs;
+        }
         if (silenceNs > timeoutNs / 4) {
             // It would be a delay under the halved timeout.
             postponeHalving(nowNs);
@@ -72,6 +81,7 @@ final class ElectionTimeout {
     /** Records a silence of over half the timeout that has ended, or an election that produced no leader. */
     void recordDelay(long nowNs) {
         postponeHalving(nowNs);
+        lastLatenessNs = nowNs;
         if (delayCount == 0 || nowNs - firstDelayNs > DELAY_WINDOW_TIMEOUTS * timeoutNs) {
             delayCount = 0;
             firstDelayNs = nowNs;

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 /** All operators are up and connected, but some are or were slow (P8). */
 class SlowOperatorTest {
     @Test
-    @ExpectedFailure(bug = "kb16", message = "the gap of a failover after pauses")
     void failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);
