@@ -150,6 +150,7 @@ final class Election {
     }
 
     void onPreVoteRequest(int candidateId, long term, LogPosition candidateLast) {
+        recovery.recordPreVoteRequest(candidateId, candidateLast);
         if (state.isLeaderBlocked()) {
             // The candidate is up and lacks the leader, so it may complete a majority. This node has the longer log.
             state.recordBlockedLeader();

@@ -50,6 +50,14 @@ final class Recovery {
     private LogPosition highestAnswer = LogPosition.ZERO;
     private LogPosition peerFloor = LogPosition.ZERO;
 
+    /** The peers that reach the floor and have campaigned since the first half of the wait for a leader. */
+    private int floorCandidateMask;
+
+    private boolean hasFloorDeniedCandidate;
+
+    /** The peers that the repeated query treats as failed, because they campaign and reach no majority. */
+    private int ignoredPeerMask;
+
     Recovery(NodeState state, Outbox outbox, EpochClock epochClock, RandomGenerator random) {
         this.state = state;
         this.outbox = outbox;
@@ -67,6 +75,15 @@ final class Recovery {
         return state.isRecovered()
                 && candidateLast.isAtLeast(peerFloor)
                 && candidateLast.isAtLeast(state.getWitnessedPosition());
+    }
+
+    void recordPreVoteRequest(int candidateId, LogPosition candidateLast) {
+        if (!candidateLast.isAtLeast(peerFloor)) {
+            hasFloorDeniedCandidate = true;
+        } else if (deadlineNs - state.getNowNs()
+                > state.config.recoveryTimeout().toNanos() / 2) {
+            floorCandidateMask |= 1 << candidateId;
+        }
     }
 
     /** Returns {@link MissingEvidence#NONE} unless a majority has waited for longer than servers take to reconnect. */
@@ -122,6 +139,7 @@ final class Recovery {
                 if (state.getLastPosition().isAtLeast(peerFloor)) {
                     enterRecoveredPhase();
                 } else {
+                    ignoredPeerMask = hasFloorDeniedCandidate ? floorCandidateMask : 0;
                     startProbeRound();
                 }
             }
@@ -169,7 +187,7 @@ final class Recovery {
             missingEvidence = MissingEvidence.NONE;
             startProbeRound();
             isRoundDeclined = true;
-        } else if (isPeerIntact) {
+        } else if (isPeerIntact && (ignoredPeerMask & (1 << peerId)) == 0) {
             answeredMask |= 1 << peerId;
             highestAnswer = highestAnswer.max(last);
             advancePhase();
@@ -257,6 +275,8 @@ final class Recovery {
 
     private void enterRecoveredPhase() {
         phase = RecoveryState.RECOVERED;
+        floorCandidateMask = 0;
+        hasFloorDeniedCandidate = false;
         missingEvidence = MissingEvidence.NONE;
         deadlineNs = state.getNowNs() + state.config.recoveryTimeout().toNanos();
     }

@@ -326,6 +326,33 @@ class RecoveryTest {
         assertThat(cluster.waitUntil(() -> cluster.findLeader() >= 0)).isBetween(1000L, 2200L);
     }
 
+    @ParameterizedTest(name = "nodeCount={0} isWitnessReachable={1}")
+    @CsvSource({"4, true", "5, true", "4, false"})
+    void floorOfAHalfConnectedPeerBlocksAMajorityOnlyWithoutWitnesses(int nodeCount, boolean isWitnessReachable) {
+        TestCluster split = TestCluster.createRunning(nodeCount, 1);
+        int oldLeaderId = split.findLeader();
+        int restartedId = split.getPeer(oldLeaderId, 1);
+        split.crash(restartedId);
+        split.commitEntries(10);
+        split.isolate(oldLeaderId);
+        split.propose(oldLeaderId);
+        if (nodeCount == 5) {
+            split.crash(split.getPeer(oldLeaderId, 4));
+        }
+        split.run(1000);
+        split.isBlocked[oldLeaderId][restartedId] = false;
+        split.isBlocked[restartedId][oldLeaderId] = false;
+        split.isWitnessReachable = isWitnessReachable;
+
+        split.start(restartedId);
+        split.run(3000);
+
+        assertThat(split.findLeader() >= 0).as("whether a node leads").isEqualTo(isWitnessReachable);
+        split.heal();
+        split.waitUntil(() -> split.findLeader() >= 0);
+        split.commitEntries(10);
+    }
+
     @ParameterizedTest(name = "isLeaderPruned={0} isFollowerPruned={1}")
     @CsvSource({"false, false", "true, false", "false, true", "true, true"})
     void revokesCommitThatRollbackLostBeforeRelease(boolean isLeaderPruned, boolean isFollowerPruned) {
