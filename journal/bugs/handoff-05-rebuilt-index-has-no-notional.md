@@ -1,6 +1,6 @@
 # handoff-05: a rebuilt index has a notional of 0 for orders of rules version 2
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -10,6 +10,9 @@ its row had `filledNotional` 0 and no gap.
 **Cause.** Events of version 2 have no notional, so `OrderReader` computes it from the market's unit. `HistoryIndexer` stores units only if
 one of its batches ends under version 2, and one batch of a rebuild can span that whole period.
 
-**Fix.** No fix has been tried yet.
+**Fix.** Every batch that has an entry under version 2 stores the units, whatever the rules at its end. So does the first batch after a start,
+which repairs an index that an earlier release rebuilt.
 
-**Test.** `ScriptedHistoryTest.rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2` is an expected failure.
+**Cost.** None.
+
+**Test.** `ScriptedHistoryTest.rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2`.

@@ -9,7 +9,6 @@ import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.LogWriter;
 import com.lucerna.exchange.archive.replay.StartState;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.state.ClusterChunk;
@@ -45,7 +44,6 @@ final class ArchiveJoinMemoryTest {
     Path directory;
 
     @Test
-    @ExpectedFailure(bug = "review-08", message = "heap of the joining archive")
     void indexesTheOpeningBalancesOfAllAccountsWithinTheHeap() throws Exception {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));

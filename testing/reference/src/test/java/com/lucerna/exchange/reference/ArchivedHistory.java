@@ -266,9 +266,13 @@ final class ArchivedHistory implements AutoCloseable {
     }
 
     <T> HistoryPage<T> readPage(int accountId, HistoryQuery<T> query) {
+        return readPage(accountId, query, HistoryReader.MAX_SCANNED_ROWS);
+    }
+
+    <T> HistoryPage<T> readPage(int accountId, HistoryQuery<T> query, int scanLimit) {
         HistoryQueryDecoder decoder =
                 Messages.wrapDecoder(new HistoryQueryDecoder(), new UnsafeBuffer(query.encodeMessage()), 0);
-        DirectBuffer reply = HistoryReader.executeQuery(store, decoder, accountId, expiryTimeMs);
+        DirectBuffer reply = HistoryReader.executeQuery(store, decoder, accountId, expiryTimeMs, scanLimit);
         assertThat(Messages.getTemplateId(reply, 0)).isEqualTo(HistoryReplyDecoder.TEMPLATE_ID);
         return query.decodePage(reply, 0);
     }

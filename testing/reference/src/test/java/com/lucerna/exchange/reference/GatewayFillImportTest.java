@@ -70,7 +70,7 @@ final class GatewayFillImportTest {
         }
     }
 
-    private static void writeFills(ArchivedHistory history, Path file, long lastPosition) throws IOException {
+    static void writeFills(ArchivedHistory history, Path file, long lastPosition) throws IOException {
         List<byte[]> events = history.fillsByPosition.headMap(lastPosition, true).values().stream()
                 .flatMap(List::stream)
                 .toList();

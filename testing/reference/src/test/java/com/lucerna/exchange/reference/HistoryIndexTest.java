@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.lucerna.exchange.archive.history.IndexSaver;
+import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.Row;
+import com.lucerna.exchange.archive.index.RowBatch;
+import com.lucerna.exchange.archive.index.RowKey;
+import com.lucerna.exchange.archive.index.Table;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.client.history.AccountEvent;
 import com.lucerna.exchange.client.history.AuditedTrade;
@@ -231,6 +236,31 @@ final class HistoryIndexTest {
             history.writer.truncateLog(90);
             history.appendEntries(89, history.getEntryCount());
             checkWholeHistory(history);
+        }
+    }
+
+    /** After the interruption, the log continues at {@code nextPosition}: without a hole, or after the same or another one. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 150, 200, 250})
+    void keepsOnlyTheValidRowsOfAnInterruptedGap(int nextPosition) throws IOException {
+        try (var history = new ArchivedHistory(directory, 3, BATCH_COUNT)) {
+            history.archiveEntries(0, 100);
+            var markerKey = new RowKey(Table.IMPORTED_FILES, 0, 0, 1, 1);
+            var gap = new Row(new RowKey(Table.GAPS, RowKey.PUBLIC, 0, history.getTimeMs(200), 200), 1);
+            history.store.writeRows(new RowBatch(List.of(gap, new Row(markerKey, 0))));
+            history.restartIndexer();
+
+            history.archiveEntries(nextPosition, history.getEntryCount());
+
+            assertThat(history.readPage(0, HistoryQuery.TRADES).gaps())
+                    .extracting(HistoryPage.Gap::toTimeMs)
+                    .isEqualTo(nextPosition == 100 ? List.of() : List.of(history.getTimeMs(nextPosition)));
+            history.listAccountIds().forEach(accountId -> checkLedger(history, accountId));
+            try (IndexView view = history.store.openView()) {
+                assertThat(view.findRow(markerKey).isPresent())
+                        .as("the index was kept")
+                        .isEqualTo(nextPosition == 200);
+            }
         }
     }
 

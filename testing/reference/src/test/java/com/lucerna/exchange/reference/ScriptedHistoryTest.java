@@ -3,10 +3,10 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderState;
+import com.lucerna.exchange.client.history.HistoryPage;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.LedgerEntry;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LedgerKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,7 +31,6 @@ final class ScriptedHistoryTest {
     Path directory;
 
     @Test
-    @ExpectedFailure(bug = "ledger-02", message = "the ledger, newest first")
     void readsAFeeAtTheScanLimitOfAPageInBothDirections() throws IOException {
         try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
             executeTakerFill(driver);
@@ -54,7 +54,6 @@ final class ScriptedHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "handoff-05", message = "filledNotional after the rebuild")
     void rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2() throws IOException {
         try (var history = new ArchivedHistory(directory, RulesVersion.V2, ScriptedHistoryTest::executeTakerFill)) {
             history.recordHandoff(RulesVersion.V3);
@@ -72,6 +71,54 @@ final class ScriptedHistoryTest {
             assertThat(orders.getFirst().filledNotional())
                     .as("filledNotional after the rebuild")
                     .isEqualTo(500_000_000L);
+        }
+    }
+
+    @Test
+    void reportsOnlyTheHolesThatHideAnEventOfTheQuery() throws IOException {
+        try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
+            executeTakerFill(driver);
+            IntStream.range(0, 6).forEach(_ -> driver.advanceTime(10));
+        })) {
+            // All events are in the first hole.
+            int lastPosition = history.getEntryCount();
+            history.archiveEntries(0, 1);
+            history.archiveEntries(lastPosition - 5, lastPosition - 4);
+            history.archiveEntries(lastPosition - 2, lastPosition);
+            long lastSequence = history.getEvents(TRADER).getLast().sequence();
+
+            assertThat(history.readPage(TRADER, HistoryQuery.TRADES).gaps()).hasSize(2);
+            assertThat(history.readPage(TRADER, HistoryQuery.LEDGER).gaps())
+                    .extracting(HistoryPage.Gap::toTimeMs)
+                    .containsExactly(history.getTimeMs(lastPosition - 5));
+            assertThat(history.readPage(TRADER, HistoryQuery.EVENTS.withFirstId(lastSequence))
+                            .gaps())
+                    .hasSize(1);
+            assertThat(history.readPage(TRADER, HistoryQuery.EVENTS.withFirstId(lastSequence + 1))
+                            .gaps())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void reportsExpiryOnlyToAQueryForExpiredEvents() throws IOException {
+        try (var history = new ArchivedHistory(directory, RulesVersion.CURRENT, driver -> {
+            executeTakerFill(driver);
+            driver.advanceTime(10);
+            driver.sendCommand(TRADER, new OrderRequest(1, Side.BUY, 1, 10_000).encodeCommand());
+        })) {
+            int lastPosition = history.getEntryCount();
+            history.archiveEntries(0, lastPosition - 1);
+            history.appendEntries(lastPosition - 1, lastPosition);
+            history.expiryTimeMs = history.getTimeMs(lastPosition);
+            long lastSequence = history.getEvents(TRADER).getLast().sequence();
+
+            assertThat(history.readPage(TRADER, HistoryQuery.EVENTS.withFirstId(lastSequence - 1))
+                            .gaps())
+                    .hasSize(1);
+            assertThat(history.readPage(TRADER, HistoryQuery.EVENTS.withFirstId(lastSequence))
+                            .gaps())
+                    .isEmpty();
         }
     }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One page of history. It may be short, or empty, although another follows.
  *
- * @param gaps the periods that concern the query and whose history the archive lacks; the same on every page
+ * @param gaps the periods that concern the query and whose history the archive of this page lacks; another may answer the next
  * @param nextQuery the query for the next page, or null after the last
  */
 public record HistoryPage<T>(

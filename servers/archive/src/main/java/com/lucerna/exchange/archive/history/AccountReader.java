@@ -45,19 +45,22 @@ final class AccountReader {
         return Objects.requireNonNull(findAccount(accountId)).cash();
     }
 
-    /** Returns the cash units of one lot at one tick by market, or nothing if the rules put the notional in order events. */
+    /** Returns whether the order events of the present rules have no filled notional. */
+    boolean lacksFilledNotional() {
+        return engine.getRulesVersion() < RulesVersion.V3;
+    }
+
+    /** Returns the cash units of one lot at one tick by market, which never change. */
     Map<Integer, Long> readMarketUnits() {
         Map<Integer, Long> units = new HashMap<>();
-        if (engine.getRulesVersion() < RulesVersion.V3) {
-            engine.query(0, MARKETS_QUERY, 0, MARKETS_QUERY.capacity(), reply, 0);
-            for (var market :
-                    Messages.wrapDecoder(new MarketsReplyDecoder(), reply, 0).markets()) {
-                units.put(
-                        market.marketId(),
-                        BigDecimal.valueOf(market.tickSizeNanos(), 6)
-                                .multiply(BigDecimal.valueOf(market.lotSizeNanos(), 6))
-                                .longValue());
-            }
+        engine.query(0, MARKETS_QUERY, 0, MARKETS_QUERY.capacity(), reply, 0);
+        for (var market :
+                Messages.wrapDecoder(new MarketsReplyDecoder(), reply, 0).markets()) {
+            units.put(
+                    market.marketId(),
+                    BigDecimal.valueOf(market.tickSizeNanos(), 6)
+                            .multiply(BigDecimal.valueOf(market.lotSizeNanos(), 6))
+                            .longValue());
         }
         return units;
     }

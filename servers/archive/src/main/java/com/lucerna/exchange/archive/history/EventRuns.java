@@ -16,6 +16,7 @@ final class EventRuns {
 
     private static final class Run {
         final MessageListWriter events = new MessageListWriter();
+        long firstTimeMs;
         long lastSequence;
     }
 
@@ -32,8 +33,11 @@ final class EventRuns {
                 - MessageList.countMessages(run.bytes(), 0, run.bytes().capacity());
     }
 
-    void addEvent(int accountId, long sequence, DirectBuffer message) {
+    void addEvent(int accountId, long sequence, long timeMs, DirectBuffer message) {
         Run run = runs.computeIfAbsent(accountId, _ -> new Run());
+        if (run.events.getMessageCount() == 0) {
+            run.firstTimeMs = timeMs;
+        }
         run.events.append(message, 0, message.capacity());
         run.lastSequence = sequence;
         if (run.events.getLength() >= FULL_RUN_BYTES) {
@@ -49,7 +53,7 @@ final class EventRuns {
     private void addRow(int accountId, Run run) {
         rows.add(new Row(
                 new RowKey(Table.EVENTS, accountId, 0, run.lastSequence, 0),
-                0,
+                run.firstTimeMs,
                 new UnsafeBuffer(run.events.getBuffer(), 0, run.events.getLength())));
     }
 }

@@ -35,14 +35,16 @@ record HistoryFilter(
 
     /** Returns nothing if a field is out of range. */
     static Optional<HistoryFilter> decodeQuery(HistoryQueryDecoder query, int accountId) {
+        // Only fromId narrows the events, so a period must not hide their gaps.
+        boolean hasPeriod = query.kind() != HistoryKind.EVENTS;
         var filter = new HistoryFilter(
                 query.kind(),
                 HistoryKinds.hasAccount(query.kind()) ? accountId : RowKey.PUBLIC,
                 query.marketId(),
                 query.isDescending() == Flag.YES,
                 Math.min(query.maxCount(), HistoryKinds.MAX_PAGE_SIZE),
-                query.fromTimeMs(),
-                query.toTimeMs(),
+                hasPeriod ? query.fromTimeMs() : 0,
+                hasPeriod ? query.toTimeMs() : Long.MAX_VALUE,
                 query.fromId(),
                 query.orderId(),
                 query.clientOrderId(),

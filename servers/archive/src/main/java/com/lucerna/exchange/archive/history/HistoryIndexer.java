@@ -2,6 +2,7 @@ package com.lucerna.exchange.archive.history;
 
 import com.lucerna.exchange.archive.index.IndexStore;
 import com.lucerna.exchange.archive.index.IndexView;
+import com.lucerna.exchange.archive.index.RowKey;
 import com.lucerna.exchange.archive.log.ArchivedLog;
 import com.lucerna.exchange.archive.log.DamagedArchiveException;
 import com.lucerna.exchange.archive.replay.ArchiveReplay;
@@ -89,6 +90,12 @@ public final class HistoryIndexer implements Agent {
         /** Null until the replay has reached {@link #progress}. */
         @Nullable
         HistoryWriter writer;
+
+        /** Whether the next batch stores the markets' units. The first does, and each with an entry that needs them. */
+        boolean areMarketUnitsDue = true;
+
+        /** Whether the index has some rows of a gap after {@link #progress}, which any entry with outputs contradicts. */
+        boolean hasUnfinishedGap;
 
         Run(ArchiveReplay replay, IndexProgress progress) {
             this.replay = replay;
@@ -216,10 +223,15 @@ public final class HistoryIndexer implements Agent {
                 endRun();
                 return 1;
             }
+            current.areMarketUnitsDue |= current.accounts.lacksFilledNotional();
             if (current.writer == null) {
                 batch.clear();
             } else if (batch.outputs.getLength() > startOffset
                     || entry.getKind().isEpochEnd()) {
+                if (current.hasUnfinishedGap) {
+                    rebuildIndex();
+                    return 1;
+                }
                 batch.steps.add(new OutputBatch.Step(
                         state.getPosition(),
                         state.getTimeMs(),
@@ -243,24 +255,39 @@ public final class HistoryIndexer implements Agent {
         if (state.getPosition() < progress.position() && state.getTimeMs() <= progress.timeMs()) {
             return true;
         }
-        if (state.getPosition() <= progress.position() && hashPrefix != progress.hashPrefix()) {
-            LOGGER.warn("the index holds replaced entries up to position={}; rebuilding it", progress.position());
-            endRun();
-            store.resetRows();
-            if (readProgress().equals(progress)) {
-                throw new IllegalStateException("the index checkpoint at position=" + progress.position()
-                        + " belongs to another history than the log");
-            }
-            minStartPosition = 0;
+        Optional<RowKey> unfinishedGap = HistoryWriter.findUnfinishedGap(store);
+        boolean isAfterGap = state.getPosition() > progress.position();
+        if (isAfterGap
+                ? unfinishedGap
+                        .filter(end -> end.minor() != state.getPosition() || end.major() != state.getTimeMs())
+                        .isPresent()
+                : hashPrefix != progress.hashPrefix()) {
+            rebuildIndex();
             return false;
         }
+        current.hasUnfinishedGap = !isAfterGap && unfinishedGap.isPresent();
         current.writer = new HistoryWriter(store, progress, current.accounts, expiryTimeSupplier);
-        if (state.getPosition() > progress.position()) {
+        if (isAfterGap) {
             current.writer.writeGap(state, hashPrefix, current.accounts);
         } else {
             alarm = null;
         }
         return true;
+    }
+
+    /** Ends the run, and deletes the rows, some of which the log contradicts. */
+    private void rebuildIndex() {
+        endRun();
+        IndexProgress progress = readProgress();
+        Optional<RowKey> unfinishedGap = HistoryWriter.findUnfinishedGap(store);
+        LOGGER.warn("the index holds replaced entries up to position={}; rebuilding it", progress.position());
+        store.resetRows();
+        if (readProgress().equals(progress)
+                && HistoryWriter.findUnfinishedGap(store).equals(unfinishedGap)) {
+            throw new IllegalStateException("the index checkpoint at position=" + progress.position()
+                    + " belongs to another history than the log");
+        }
+        minStartPosition = 0;
     }
 
     private boolean isBatchFull() {
@@ -282,7 +309,10 @@ public final class HistoryIndexer implements Agent {
         previousWrite.join();
         OutputBatch full = batch;
         batch = new OutputBatch(full.outputs.getLength());
-        full.marketUnits = current.accounts.readMarketUnits();
+        if (current.areMarketUnitsDue) {
+            full.marketUnits = current.accounts.readMarketUnits();
+            current.areMarketUnitsDue = false;
+        }
         var state = new IndexedState(
                 current.replay.getState().getPosition(),
                 current.replay.getState().getTimeMs(),

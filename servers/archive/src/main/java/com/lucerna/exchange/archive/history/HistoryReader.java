@@ -21,6 +21,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers one {@code HistoryQuery} from a view of the index. */
 public final class HistoryReader {
+    /** Bounds the work for one page, which may therefore be short although more follows. */
+    public static final int MAX_SCANNED_ROWS = 10_000;
+
     private static final int MAX_GAP_COUNT = 1000;
 
     private final IndexView view;
@@ -41,10 +45,13 @@ public final class HistoryReader {
     /** The start of the period that the query covers, which {@code fromId} can raise. */
     private long fromTimeMs;
 
-    private HistoryReader(IndexView view, HistoryFilter filter, long minExpiryTimeMs) {
+    /** Whether the cursor is another archive's, and has no defined position among this one's rows of that millisecond. */
+    private boolean isCursorForeign;
+
+    private HistoryReader(IndexView view, HistoryFilter filter, long minExpiryTimeMs, int scanLimit) {
         this.view = view;
         this.filter = filter;
-        page = new PageBuilder(view, filter);
+        page = new PageBuilder(view, filter, scanLimit);
         expiryTimeMs =
                 Math.max(minExpiryTimeMs, IndexProgress.readProgress(view).expiryTimeMs());
         fromTimeMs = filter.fromTimeMs();
@@ -53,9 +60,15 @@ public final class HistoryReader {
     /** Returns a {@code HistoryReply} or a {@code QueryError}. Rows before {@code expiryTimeMs} count as a gap. */
     public static DirectBuffer executeQuery(
             IndexStore store, HistoryQueryDecoder query, int accountId, long expiryTimeMs) {
+        return executeQuery(store, query, accountId, expiryTimeMs, MAX_SCANNED_ROWS);
+    }
+
+    /** The page ends after {@code scanLimit} stored rows. */
+    public static DirectBuffer executeQuery(
+            IndexStore store, HistoryQueryDecoder query, int accountId, long expiryTimeMs, int scanLimit) {
         try (IndexView view = store.openView()) {
             return HistoryFilter.decodeQuery(query, accountId)
-                    .map(filter -> new HistoryReader(view, filter, expiryTimeMs).readPage())
+                    .map(filter -> new HistoryReader(view, filter, expiryTimeMs, scanLimit).readPage())
                     .orElseGet(() -> RowMessages.encodeMessage(
                             new QueryErrorEncoder(), error -> error.code(ResultCode.MALFORMED)));
         }
@@ -69,9 +82,7 @@ public final class HistoryReader {
             }
             case FILLS -> readFills();
             case LEDGER -> readLedger();
-            case EVENTS ->
-                page.scanRange(
-                        Table.EVENTS, filter.accountId(), List.of(0), filter.fromId(), Long.MAX_VALUE, this::addEvents);
+            case EVENTS -> readEvents();
             case TRADES, AUDITED_TRADES -> readTrades();
             case FUNDING_RATES -> scanPublicRows(Table.FUNDING_RATES, page::addRow);
             default -> readCandles();
@@ -94,7 +105,10 @@ public final class HistoryReader {
         view.scanRows(
                 new RowKey(Table.GAPS, owner, 0, Math.max(fromTimeMs, expiryTimeMs), 0), List.of(0), false, stored -> {
                     Row gap = filter.kind() == HistoryKind.FILLS ? GatewayFillImport.narrowGap(view, stored) : stored;
-                    if (gap.number() <= toTimeMs && gap.key().major() >= Math.max(fromTimeMs, gap.number())) {
+                    if (gap.number() <= toTimeMs
+                            && gap.key().major() >= Math.max(fromTimeMs, gap.number())
+                            && (filter.kind() != HistoryKind.EVENTS
+                                    || OpeningBalances.readLastSequence(view, gap) >= filter.fromId())) {
                         gaps.add(
                                 gaps.size() < MAX_GAP_COUNT
                                         ? gap
@@ -102,6 +116,14 @@ public final class HistoryReader {
                     }
                     return gap.number() <= toTimeMs;
                 });
+        long cursorTimeMs = filter.cursorMajor();
+        if (isCursorForeign
+                && gaps.stream()
+                        .noneMatch(
+                                gap -> gap.number() <= cursorTimeMs && gap.key().major() >= cursorTimeMs)) {
+            gaps.add(new Row(new RowKey(Table.GAPS, owner, 0, cursorTimeMs, 0), cursorTimeMs));
+            gaps.sort(Comparator.comparing(Row::key));
+        }
         return gaps;
     }
 
@@ -136,7 +158,8 @@ public final class HistoryReader {
         scanPublicRows(Table.TRADES, row -> {
             var trade = new UnsafeBuffer();
             Messages.wrapDecoder(new AuditedTradeRowDecoder(), row.bytes(), 0).wrapTrade(trade);
-            if (Messages.wrapDecoder(new TradeEventDecoder(), trade, 0).sequence() >= filter.fromId()) {
+            TradeEventDecoder event = Messages.wrapDecoder(new TradeEventDecoder(), trade, 0);
+            if (event.sequence() >= filter.fromId() && filter.hasKind(event.kindRaw())) {
                 page.addMessage(row.key(), filter.kind() == HistoryKind.AUDITED_TRADES ? row.bytes() : trade);
             }
         });
@@ -186,6 +209,16 @@ public final class HistoryReader {
                                     .timeMs(fill.timeMs())
                                     .tradeId(fill.tradeId())));
         }
+    }
+
+    private void readEvents() {
+        // The event fromId is no older than any run that starts at or before it.
+        var key = new RowKey(Table.EVENTS, filter.accountId(), 0, filter.fromId(), 0);
+        view.findNearestRow(key, false)
+                .filter(run -> EventRuns.getFirstSequence(run) <= filter.fromId())
+                .or(() -> view.findNearestRow(key, true))
+                .ifPresent(run -> fromTimeMs = run.number());
+        page.scanRange(Table.EVENTS, filter.accountId(), List.of(0), filter.fromId(), Long.MAX_VALUE, this::addEvents);
     }
 
     private void addEvents(Row row) {
@@ -245,6 +278,20 @@ public final class HistoryReader {
                 .map(each -> each.getPartition(filter.marketId()))
                 .toList();
         scanPeriod(Table.CASH_CHANGES, filter.accountId(), partitions, visitor);
+        isCursorForeign = filter.cursorMajor() != 0 && !hasCursorRow(partitions);
+    }
+
+    /**
+     * Archives give the rows of a millisecond the same ordinals, except at the end of a gap and for imported fills. Neither
+     * need be a gap for the account, so only a cursor that names no stored row reveals the difference.
+     */
+    private boolean hasCursorRow(List<Integer> partitions) {
+        long ordinal = filter.cursorMinor()
+                - (filter.kind() == HistoryKind.LEDGER ? filter.cursorMinor() % HistoryWriter.ORDINAL_STEP : 0);
+        var key = new RowKey(Table.CASH_CHANGES, filter.accountId(), 0, filter.cursorMajor(), ordinal);
+        return partitions.stream()
+                .anyMatch(
+                        partition -> view.findRow(key.withPartition(partition)).isPresent());
     }
 
     private void scanPublicRows(Table table, Consumer<Row> visitor) {

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -35,7 +36,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Turns output records into rows of the index. One thread at a time calls it. */
 final class HistoryWriter {
     /** A fill yields two ledger rows, which take its ordinal and the next. */
-    private static final int ORDINAL_STEP = 2;
+    static final int ORDINAL_STEP = 2;
+
+    /** Bounds the heap that the rows of a gap take, whatever the number of accounts. */
+    private static final int MAX_GAP_ROWS_PER_BATCH = 20_000;
 
     private final IndexStore store;
     private final LongSupplier expiryTimeSupplier;
@@ -82,7 +86,10 @@ final class HistoryWriter {
         Arrays.setAll(systemCash, accounts::getCash);
     }
 
-    /** Records that the entries up to {@code state} are missing, for each account whose sequence number has moved. */
+    /**
+     * Records that the entries up to {@code state} are missing, for each account whose sequence number has moved. The public
+     * row is in the first batch and the progress in the last, and a repetition writes the same rows.
+     */
     void writeGap(ClusterState state, long stateHashPrefix, AccountReader accounts) {
         long startTimeMs = timeMs;
         advanceTo(state.getPosition(), state.getTimeMs(), stateHashPrefix);
@@ -90,21 +97,44 @@ final class HistoryWriter {
         rows.add(new Row(new RowKey(Table.ID_TIMES, RowKey.PUBLIC, 0, lastOrderId + 1, 0), 0));
         lastOrderId = accounts.getLastOrderId();
         nextOrdinal += GatewayFillImport.ORDINAL_LIMIT;
+        // One ordinal for all accounts keeps the later ones independent of where this archive's gap starts.
+        long ordinal = takeOrdinal();
         try (IndexView view = store.openView()) {
             for (int accountId = accounts.getMaxAccountId(); accountId >= 0; accountId--) {
                 AccountReplyDecoder account = accounts.findAccount(accountId);
                 if (account != null && (accountId < systemCash.length || hasMissingEvents(view, account))) {
                     rows.add(new Row(new RowKey(Table.GAPS, accountId, 0, timeMs, position), startTimeMs));
-                    addLedgerRow(accountId, 0, LedgerKind.OPENING_BALANCE, account.sequence(), 0, account.cash());
+                    addLedgerRow(
+                            accountId, 0, LedgerKind.OPENING_BALANCE, account.sequence(), 0, account.cash(), ordinal);
+                }
+                if (rows.size() >= MAX_GAP_ROWS_PER_BATCH) {
+                    store.writeRows(new RowBatch(rows));
+                    rows.clear();
                 }
             }
         }
         finishRows().run();
     }
 
+    /** Returns the key of the public row of an interrupted {@link #writeGap}. */
+    static Optional<RowKey> findUnfinishedGap(IndexStore store) {
+        try (IndexView view = store.openView()) {
+            long position = IndexProgress.readProgress(view).position();
+            return findLastGap(view, RowKey.PUBLIC).map(Row::key).filter(end -> end.minor() > position);
+        }
+    }
+
+    private static Optional<Row> findLastGap(IndexView view, int owner) {
+        return view.findNearestRow(new RowKey(Table.GAPS, owner, 0, Long.MAX_VALUE, 0), true);
+    }
+
+    /** The account's last event is either indexed, or in an earlier gap, or in this one. */
     private static boolean hasMissingEvents(IndexView view, AccountReplyDecoder account) {
         return account.sequence() > 0
                 && view.findRow(new RowKey(Table.EVENTS, account.accountId(), 0, account.sequence(), 0))
+                        .isEmpty()
+                && findLastGap(view, account.accountId())
+                        .filter(gap -> OpeningBalances.readLastSequence(view, gap) == account.sequence())
                         .isEmpty();
     }
 
@@ -147,7 +177,7 @@ final class HistoryWriter {
     private void addRecord(DirectBuffer outputs, int offset) {
         int key = OutputRecord.getKey(outputs, offset);
         if (OutputRecord.getRoute(outputs, offset) == OutputRecord.ROUTE_ACCOUNT) {
-            eventRuns.addEvent(key, OutputRecord.getSequence(outputs, offset), wrapMessage(outputs, offset));
+            eventRuns.addEvent(key, OutputRecord.getSequence(outputs, offset), timeMs, wrapMessage(outputs, offset));
         }
         switch (OutputRecord.getTemplateId(outputs, offset)) {
             case OrderEventDecoder.TEMPLATE_ID -> addOrderRows(key, wrapMessage(outputs, offset));
@@ -218,7 +248,8 @@ final class HistoryWriter {
                 LedgerKind.valueOf(balance.reason().name()),
                 balance.sequence(),
                 balance.amount(),
-                balance.cash());
+                balance.cash(),
+                takeOrdinal());
     }
 
     private void noteOwnEvent(int accountId, long amount, long cash) {
@@ -231,12 +262,13 @@ final class HistoryWriter {
     /** The two system accounts take the other side of fees, penalties and insurance without events of their own. */
     private void addCollectedCash(int accountId, long cash) {
         if (cash != systemCash[accountId]) {
-            addLedgerRow(accountId, 0, LedgerKind.COLLECTED, 0, cash - systemCash[accountId], cash);
+            addLedgerRow(accountId, 0, LedgerKind.COLLECTED, 0, cash - systemCash[accountId], cash, takeOrdinal());
             systemCash[accountId] = cash;
         }
     }
 
-    private void addLedgerRow(int accountId, int marketId, LedgerKind kind, long sequence, long amount, long cash) {
+    private void addLedgerRow(
+            int accountId, int marketId, LedgerKind kind, long sequence, long amount, long cash, long ordinal) {
         DirectBuffer message = RowMessages.encodeMessage(
                 new LedgerRowEncoder(),
                 row -> row.sequence(sequence)
@@ -245,8 +277,7 @@ final class HistoryWriter {
                         .amount(amount)
                         .cash(cash)
                         .timeMs(timeMs));
-        rows.addAll(
-                CashClass.listClasses(kind).getFirst().createRows(accountId, marketId, timeMs, takeOrdinal(), message));
+        rows.addAll(CashClass.listClasses(kind).getFirst().createRows(accountId, marketId, timeMs, ordinal, message));
     }
 
     private void addTradeRows(int marketId, DirectBuffer message) {

@@ -13,18 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Scans a key range from a query's cursor, and collects the rows of one reply. */
 final class PageBuilder {
-    /** Bounds the work for one page, which may therefore be short although more follows. */
-    private static final int MAX_SCANNED_ROWS = 10_000;
-
     private final IndexView view;
     private final HistoryFilter filter;
+    private final int scanLimit;
     private final MessageListWriter messages = new MessageListWriter();
     private @Nullable RowKey nextKey;
     private int scannedCount;
 
-    PageBuilder(IndexView view, HistoryFilter filter) {
+    PageBuilder(IndexView view, HistoryFilter filter, int scanLimit) {
         this.view = view;
         this.filter = filter;
+        this.scanLimit = scanLimit;
     }
 
     /** Passes the rows with a major in {@code [minMajor, maxMajor]} to {@code visitor} until the page has ended. */
@@ -42,13 +41,23 @@ final class PageBuilder {
             if (row.key().major() < minMajor || row.key().major() > maxMajor) {
                 return false;
             }
-            if (++scannedCount > MAX_SCANNED_ROWS) {
-                endPage(row.key());
+            if (++scannedCount > scanLimit) {
+                endPage(getFirstMessageKey(row));
             } else {
                 visitor.accept(row);
             }
             return !hasEnded();
         });
+    }
+
+    /** A stored row can yield several messages, and the next page must start with the first in the query's direction. */
+    private RowKey getFirstMessageKey(Row row) {
+        RowKey key = row.key();
+        return switch (filter.kind()) {
+            case LEDGER -> key.withOrder(key.major(), key.minor() + (filter.isDescending() ? 1 : 0));
+            case EVENTS -> key.withOrder(EventRuns.getFirstSequence(row), 0);
+            default -> key;
+        };
     }
 
     /** Adds a message, or ends a full page before it. */

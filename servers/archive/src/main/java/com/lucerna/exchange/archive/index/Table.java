@@ -9,7 +9,7 @@ public enum Table {
     PROGRESS,
     /** Account or {@link RowKey#PUBLIC}, 0, end time, end position: the start time of a period whose events are missing. */
     GAPS,
-    /** Account, 0, last sequence number, 0: a message list of consecutive account events. */
+    /** Account, 0, last sequence number, 0: the time of the first, or 0, and a message list of consecutive account events. */
     EVENTS,
     /** Account, market, order id, 0: the {@code OrderTimes} and the order's last {@code OrderEvent}. */
     ORDERS,
