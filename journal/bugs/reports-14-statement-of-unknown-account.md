@@ -1,6 +1,6 @@
 # reports-14: `lucerna statement` prints a zero balance for an unknown account
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -9,6 +9,9 @@ with 0.
 
 **Cause.** `StatementCommand.findEarlierCash` takes an empty ledger without a gap for zero cash, and nothing checks that the account exists.
 
-**Fix.** No fix has been tried yet.
+**Fix.** An archive cannot tell an unknown account from one without events. So the gateway first reads the account from the leader if a history
+query names another than the session's, and passes on `UNKNOWN_ACCOUNT`. That covers `lucerna history` and the SDK too.
 
-**Test.** `StatementSecretBackupTest.statementRefusesAnUnknownAccount` is an expected failure.
+**Cost.** One more round trip to the leader for each page that an administrator reads of another account.
+
+**Test.** `StatementSecretBackupTest.statementRefusesAnUnknownAccount`.

@@ -12,6 +12,8 @@ import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.AccountReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.ExchangeQueryEncoder;
@@ -20,6 +22,7 @@ import com.lucerna.exchange.protocol.sbe.HistoryQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.QueryErrorDecoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadRefusedEncoder;
@@ -34,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +46,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadService {
     /** A cheap query, sent for the position in its reply. */
-    static final byte[] POSITION_QUERY = encodePositionQuery();
+    static final byte[] POSITION_QUERY = encodeEmptyQuery(new ExchangeQueryEncoder());
 
+    private static final byte[] ACCOUNT_QUERY = encodeEmptyQuery(new AccountQueryEncoder());
     private static final int MAX_QUERY_BYTES = 256;
     private static final int MAX_READS_PER_CONNECTION = 1_024;
     private static final int MAX_READS_PER_SHARD = 32_768;
@@ -65,6 +70,7 @@ final class ReadService {
         final long receiveTimeNs;
         final long releasedPosition;
         long minPosition = AWAITING_LEADER;
+        boolean isAccountChecked;
         boolean isStarted;
         boolean isRetryScheduled;
 
@@ -103,9 +109,9 @@ final class ReadService {
         archives = new ArchiveLinks(archiveAddresses, network, parts.clock(), this::onFollowerReply);
     }
 
-    private static byte[] encodePositionQuery() {
-        byte[] query = new byte[Messages.HEADER_BYTES + ExchangeQueryEncoder.BLOCK_LENGTH];
-        MessageWriter.beginMessage(new ExchangeQueryEncoder(), new UnsafeBuffer(query), 0);
+    private static byte[] encodeEmptyQuery(MessageEncoderFlyweight encoder) {
+        byte[] query = new byte[Messages.HEADER_BYTES + encoder.sbeBlockLength()];
+        MessageWriter.beginMessage(encoder, new UnsafeBuffer(query), 0);
         return query;
     }
 
@@ -189,6 +195,11 @@ final class ReadService {
         OperatorLink leader = parts.cluster().findLeader();
         if (leader == null || (pending.isPrivate && !parts.clients().checkSessionConfirmed(pending.client))) {
             scheduleRetry(pending);
+        } else if (pending.historyQuery != null
+                && !pending.isAccountChecked
+                && HistoryQueries.namesOtherAccount(pending.historyQuery, pending.client.accountId)) {
+            // An archive cannot tell an unknown account from one without events.
+            leader.sendQuery(pending.queryId, pending.historyQuery.accountId(), ACCOUNT_QUERY);
         } else {
             leader.sendQuery(
                     pending.queryId, pending.client.accountId, pending.isForFollower ? POSITION_QUERY : pending.query);
@@ -223,7 +234,13 @@ final class ReadService {
             return;
         }
         parts.cluster().checkReadPosition(position, pending.releasedPosition);
-        if (pending.historyQuery != null) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (pending.historyQuery != null && templateId == AccountReplyDecoder.TEMPLATE_ID) {
+            pending.isAccountChecked = true;
+            sendQuery(pending);
+        } else if (pending.historyQuery != null && templateId == QueryErrorDecoder.TEMPLATE_ID) {
+            completeRead(pending, position, buffer, offset, length);
+        } else if (pending.historyQuery != null) {
             pending.minPosition = position;
             long timeMs = Messages.wrapDecoder(new ExchangeReplyDecoder(), buffer, offset)
                     .timeMs();

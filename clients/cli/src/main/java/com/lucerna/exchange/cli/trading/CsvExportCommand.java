@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -93,9 +94,14 @@ abstract class CsvExportCommand extends TraderCommand {
         history.readPages(query.withPeriod(fromTime.toEpochMilli(), toTime.toEpochMilli() - 1))
                 .takeWhile(_ -> !getOutput().checkError())
                 .forEach(page -> {
-                    gaps.addAll(page.gaps());
+                    noteGaps(page.gaps());
                     page.rows().forEach(consumer);
                 });
+    }
+
+    /** The command names {@code newGaps} and exits with {@link #EXIT_INCOMPLETE}. */
+    final void noteGaps(Collection<HistoryPage.Gap> newGaps) {
+        gaps.addAll(newGaps);
     }
 
     final void printRecord(Object... values) {

@@ -35,6 +35,11 @@ public final class HistoryQueries {
         return query.accountId() == HistoryKinds.OWN_ACCOUNT ? sessionAccountId : query.accountId();
     }
 
+    /** A negative id names no account; the archive rejects it unless it stands for the session's. */
+    public static boolean namesOtherAccount(HistoryQueryDecoder query, int sessionAccountId) {
+        return HistoryKinds.hasAccount(query.kind()) && query.accountId() >= 0 && query.accountId() != sessionAccountId;
+    }
+
     /** Returns the query's cost in the account's budget of reads. */
     public static int countTokens(HistoryQueryDecoder query) {
         return BASE_TOKEN_COUNT + Math.min(query.maxCount(), HistoryKinds.MAX_PAGE_SIZE) / ROWS_PER_TOKEN;

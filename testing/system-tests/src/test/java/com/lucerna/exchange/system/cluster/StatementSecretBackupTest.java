@@ -14,8 +14,12 @@ import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.system.settlement.CommandRun;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -51,7 +55,6 @@ final class StatementSecretBackupTest {
 
     @Test
     @Order(1)
-    @ExpectedFailure(bug = "reports-14", message = "statement of an unknown account")
     void statementRefusesAnUnknownAccount() {
         Waits.waitUntil(
                 "the archive answers",
@@ -62,6 +65,47 @@ final class StatementSecretBackupTest {
 
         assertThat(run.output()).as("statement of an unknown account").doesNotContain("CLOSING");
         assertThat(run.exitCode()).isNotZero();
+        assertThat(run.output()).contains("UNKNOWN_ACCOUNT");
+        assertThat(runCommand("history", "fills", "--account", 7351).output()).contains("UNKNOWN_ACCOUNT");
+    }
+
+    @Test
+    @Order(1)
+    void statementNamesTheGapThatHidesItsOpeningCash() throws IOException {
+        Path settingsFile = exchange.getDeployment().getSettingsFile();
+        String settings = Files.exists(settingsFile) ? Files.readString(settingsFile) : "";
+        restartArchive(settings + "\n[archive]\nretention_days = 1\n");
+        Instant now = Instant.now();
+        try {
+            // The period is within the retention, and before the account's first ledger row.
+            Supplier<CommandRun> statement = () -> runCommand(
+                    "statement",
+                    "--account",
+                    accountId,
+                    "--from",
+                    now.minusSeconds(7_200),
+                    "--to",
+                    now.minusSeconds(3_600));
+            Waits.waitUntil(
+                    "the archive answers",
+                    TestExchange.TIMEOUT,
+                    () -> statement.get().output().contains("time,kind"));
+
+            CommandRun run = statement.get();
+
+            assertThat(run.exitCode()).as(run.output()).isEqualTo(6);
+            assertThat(run.output())
+                    .contains("incomplete: the archive has no history up to")
+                    .doesNotContain("CLOSING");
+        } finally {
+            restartArchive(settings);
+        }
+    }
+
+    private static void restartArchive(String settings) throws IOException {
+        exchange.getCluster().killNode(Node.ofArchive(0));
+        Files.writeString(exchange.getDeployment().getSettingsFile(), settings);
+        exchange.getCluster().startNode(Node.ofArchive(0));
     }
 
     @Test
