@@ -1,6 +1,6 @@
 # ledger-05: a REST list spans a gap if two archives answer it
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -10,7 +10,13 @@ although another one is complete.
 
 **Cause.** `HistoryWindow` checks only the gaps of the last page, and any archive may answer each page.
 
-**Fix.** No fix has been tried yet.
+`HistoryPagingTest` found a second cause. A cursor is a time and an ordinal, and archives number a millisecond's rows differently at the end
+of a gap and for imported fills. Neither need be a gap for the account, so a change of archive there dropped or repeated rows silently.
 
-**Test.** `HistoryCallTest.refusesOrCompletesAListWhoseFirstPageHasAGap` is an expected failure. It does not cover the choice of the
-archive.
+**Fix.** `HistoryWindow` collects the gaps of all pages. An archive reports the cursor's millisecond as a gap if the cursor names none of its
+rows. The opening balances of a gap share one ordinal, so two archives that resume at one checkpoint number the later rows alike.
+
+**Cost.** Up to six point reads for each later page of fills or of the ledger.
+
+**Test.** `HistoryCallTest.refusesOrCompletesAListWhoseFirstPageHasAGap`, `endsTheLatestRowsAtAGapThatOnlyTheFirstPageNames` and
+`HistoryPagingTest`.

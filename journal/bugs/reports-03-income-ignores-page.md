@@ -1,6 +1,6 @@
 # reports-03: `v1/income` ignores `page`
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -9,6 +9,9 @@ a reconciliation missed rows. `lucerna statement` had all of them.
 
 **Cause.** `HistoryCall.listRows` never reads `page`, and the call has no parameter for a first id.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The signed lists apply `page`: the gateway reads and drops the earlier rows, and waits for the read budget if it must. A `page` under 1
+or beyond 100,000 skipped rows is error -1130.
 
-**Test.** `HistoryCallTest.refusesOrAppliesThePageParameterOfIncome` is an expected failure.
+**Cost.** A late page costs the reads of all earlier ones.
+
+**Test.** `HistoryCallTest.refusesOrAppliesThePageParameterOfIncome`, `pagesThroughTheRowsOfOneMillisecond` and `refusesAPageNumberOutOfRange`.

@@ -1,6 +1,6 @@
 # reports-06: public trades and candles disagree on deleveraging
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -9,6 +9,10 @@ traded. The candles and the ticker omitted it.
 
 **Cause.** `HistoryWriter` and `Tickers` skip `FillKind.DELEVERAGE`. `MarketHistoryEndpoints` and `MarketStream` neither skip nor mark it.
 
-**Fix.** No fix has been tried yet.
+**Fix.** `trades`, `historicalTrades`, `aggTrades`, `@trade` and `@aggTrade` omit deleveraging. The archive applies a query's `kindMask` to trades,
+so `limit` counts only book trades; the gateway filters too, because an older archive ignores the mask. Omitting was preferred to a marker, which
+existing clients would not read. The binary protocol, `forceOrders` and `userTrades` still have these trades.
 
-**Test.** `HistoryCallTest.omitsOrMarksDeleveragingInPublicTrades` is an expected failure. It covers `v1/trades`.
+**Cost.** The ids of public web trades are no longer consecutive.
+
+**Test.** `HistoryCallTest.omitsOrMarksDeleveragingInPublicTrades` and `StreamDeliveryTest.omitsDeleveragingFromTheTrades`.

@@ -1,6 +1,6 @@
 # reports-10: `GET v1/order` misses an order whose client order id another market has reused
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes. It is the same bug as
-[ledger-11](ledger-11-client-order-id-reused-in-other-market.md), which has the cause and the test. No fix has been tried yet.
+[ledger-11](ledger-11-client-order-id-reused-in-other-market.md), which has the cause, the fix, its cost and the test.

@@ -121,7 +121,8 @@ public final class AccountHistoryEndpoints {
 
     private <T> CompletableFuture<JsonNode> listRows(
             WebAccount account, Parameters parameters, HistoryCall.Listing<T> listing) {
-        return account.limitLists(() -> new HistoryCall(account.session, catalog, parameters).listRows(listing));
+        return account.limitLists(() -> new HistoryCall(account.session, catalog, parameters)
+                .listRows(listing, _ -> true, parameters.getLong("page", 1)));
     }
 
     private ObjectNode formatFill(AccountEvent.Fill fill, Market market) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.webapi.history;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.history.HistoryQuery;
+import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
 import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import tools.jackson.databind.JsonNode;
@@ -49,8 +51,19 @@ record HistoryCall(AsyncSession session, MarketCatalog catalog, Parameters param
 
     private static final int MAX_LIMIT = 1500;
 
-    /** The list may be long, so it is formatted on another thread. */
-    <T> CompletableFuture<JsonNode> listRows(Listing<T> listing) {
+    /** Bounds the work of a call, which reads all rows before its page. */
+    private static final int MAX_SKIPPED_ROWS = 100_000;
+
+    /** Lists one page of the rows that pass {@code rowFilter}. The list may be long, so it is formatted on another thread. */
+    <T> CompletableFuture<JsonNode> listRows(Listing<T> listing, Predicate<T> rowFilter, long pageNumber) {
+        int limit = parameters.getLimit(listing.defaultLimit(), MAX_LIMIT);
+        int maxPageNumber = MAX_SKIPPED_ROWS / limit + 1;
+        if (pageNumber < 1 || pageNumber > maxPageNumber) {
+            throw new ApiException(
+                    ApiException.BAD_PARAMETER,
+                    "page=" + pageNumber + " is not from 1 to " + maxPageNumber + " for limit=" + limit
+                            + "; narrow the list with startTime, endTime, symbol or incomeType.");
+        }
         long firstId = parameters.getLong(listing.firstIdName(), 0);
         HistoryQuery<T> query = listing.query()
                 .withFirstId(firstId)
@@ -58,7 +71,9 @@ record HistoryCall(AsyncSession session, MarketCatalog catalog, Parameters param
         var window = new HistoryWindow<>(
                 session,
                 listing.timeGetter(),
-                parameters.getLimit(listing.defaultLimit(), MAX_LIMIT),
+                rowFilter,
+                (int) (pageNumber - 1) * limit,
+                limit,
                 parameters.has("startTime") || parameters.has(listing.firstIdName()));
         CompletableFuture<Integer> marketId = parameters.has("symbol")
                 ? catalog.resolveMarket(parameters.getText("symbol")).thenApply(Market::getId)

@@ -10,9 +10,13 @@ import com.lucerna.exchange.protocol.HistoryKinds;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.webapi.call.ApiException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -20,49 +24,73 @@ import java.util.function.ToLongFunction;
  * start, and otherwise the latest. A reply cannot mark a gap, so it never spans one.
  */
 public final class HistoryWindow<T> {
+    private static final Comparator<HistoryPage.Gap> GAP_ORDER = Comparator.comparingLong(HistoryPage.Gap::toTimeMs);
     private static final int MAX_PAGE_COUNT = 16;
+    private static final long RATE_LIMIT_DELAY_MS = 100;
+    private static final int MAX_RATE_LIMIT_RETRY_COUNT = 50;
 
     private final AsyncSession session;
     private final ToLongFunction<T> timeGetter;
+    private final Predicate<T> rowFilter;
     private final int limit;
     private final boolean isFromStart;
+    private final int maxPageCount;
     private final List<T> rows = new ArrayList<>();
 
-    HistoryWindow(AsyncSession session, ToLongFunction<T> timeGetter, int limit, boolean isFromStart) {
+    /** The gaps of all pages, each of which may come from another archive. */
+    private final NavigableSet<HistoryPage.Gap> gaps = new TreeSet<>(GAP_ORDER);
+
+    private int remainingSkipCount;
+    private int retryCount;
+
+    /** Selects {@code limit} of the rows that pass {@code rowFilter}, after the first {@code skipCount}. */
+    HistoryWindow(
+            AsyncSession session,
+            ToLongFunction<T> timeGetter,
+            Predicate<T> rowFilter,
+            int skipCount,
+            int limit,
+            boolean isFromStart) {
+        this.rowFilter = rowFilter;
+        remainingSkipCount = skipCount;
+        maxPageCount = MAX_PAGE_COUNT + skipCount / HistoryKinds.MAX_PAGE_SIZE;
         this.session = session;
         this.timeGetter = timeGetter;
         this.limit = limit;
         this.isFromStart = isFromStart;
     }
 
-    /** Reads the latest order with this id or, if that is 0, client order id. The engine must not know it any more. */
+    /**
+     * Reads the latest order with this id or, if that is 0, client order id, of those in the market (0 for any) that pass
+     * {@code filter}. The engine must not know it any more.
+     */
     public static CompletableFuture<Optional<OrderState>> findClosedOrder(
-            AsyncSession session, long orderId, String clientOrderId) {
+            AsyncSession session, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
         if (orderId < 0) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return HistoryQuery.ORDERS
-                .withOrderId(orderId)
-                .withClientOrderId(clientOrderId)
-                .withNewestFirst()
-                .withPageSize(1)
-                .readPage(session)
+        var window = new HistoryWindow<>(session, OrderState::createTimeMs, filter, 0, 1, /* isFromStart= */ false);
+        return window.readPages(
+                        HistoryQuery.ORDERS
+                                .withMarket(marketId)
+                                .withOrderId(orderId)
+                                .withClientOrderId(clientOrderId)
+                                .withNewestFirst(),
+                        1)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure.getCause() instanceof ExchangeException.Refused refused
-                                        && refused.getRefusal() == Refusal.NO_ARCHIVE
+                        isRefusal(failure, Refusal.NO_ARCHIVE)
                                 ? new ApiException(
                                         ApiException.NO_SUCH_ORDER,
                                         "The order is neither open nor recently closed, and the exchange has no archive of older ones.")
                                 : failure))
-                .thenApply(page -> {
-                    Optional<OrderState> order = page.rows().stream().findFirst();
-                    if (page.gaps().isEmpty()
-                            || order.filter(found ->
-                                            isFinal(found, orderId, page.gaps().getLast()))
+                .thenApply(rows -> {
+                    Optional<OrderState> order = rows.stream().findFirst();
+                    if (window.gaps.isEmpty()
+                            || order.filter(found -> isFinal(found, orderId, window.gaps.getLast()))
                                     .isPresent()) {
                         return order;
                     }
-                    HistoryPage.Gap gap = page.gaps().getLast();
+                    HistoryPage.Gap gap = window.gaps.getLast();
                     throw gap.fromTimeMs() == 0
                             ? new ApiException(
                                     ApiException.NO_SUCH_ORDER,
@@ -80,28 +108,58 @@ public final class HistoryWindow<T> {
 
     /** Returns the rows, the oldest first. */
     CompletableFuture<List<T>> readRows(HistoryQuery<T> query) {
-        return readPages((isFromStart ? query : query.withNewestFirst()), 1);
+        return readPages((isFromStart ? query : query.withNewestFirst()), 1).thenApply(_ -> selectRows());
     }
 
+    /** Only the first page is sized for the limit, because {@code rowFilter} may drop any number of rows. */
     private CompletableFuture<List<T>> readPages(HistoryQuery<T> query, int pageNumber) {
-        return query.withPageSize(Math.min(limit - rows.size(), HistoryKinds.MAX_PAGE_SIZE))
-                .readPage(session)
-                .thenCompose(page -> {
-                    rows.addAll(page.rows());
-                    HistoryQuery<T> nextQuery = page.nextQuery();
-                    if (nextQuery == null || rows.size() == limit) {
-                        return CompletableFuture.completedFuture(selectRows(page.gaps()));
-                    }
-                    if (pageNumber == MAX_PAGE_COUNT) {
-                        throw new ApiException(
-                                ApiException.BAD_PERIOD,
-                                "The period holds too many other rows; narrow it with startTime and endTime.");
-                    }
-                    return readPages(nextQuery, pageNumber + 1);
-                });
+        int pageSize = pageNumber == 1
+                ? Math.min(remainingSkipCount + limit, HistoryKinds.MAX_PAGE_SIZE)
+                : HistoryKinds.MAX_PAGE_SIZE;
+        return readPage(query.withPageSize(pageSize), pageNumber).thenCompose(page -> {
+            gaps.addAll(page.gaps());
+            page.rows().stream().filter(rowFilter).forEach(this::addRow);
+            HistoryQuery<T> nextQuery = page.nextQuery();
+            if (nextQuery == null || rows.size() == limit) {
+                return CompletableFuture.completedFuture(rows);
+            }
+            if (pageNumber == maxPageCount) {
+                throw new ApiException(
+                        ApiException.BAD_PERIOD,
+                        "The period holds too many other rows; narrow it with startTime and endTime.");
+            }
+            return readPages(nextQuery, pageNumber + 1);
+        });
     }
 
-    private List<T> selectRows(List<HistoryPage.Gap> gaps) {
+    /** A call that skips many rows needs more than a full read budget, so it waits for the budget to refill. */
+    private CompletableFuture<HistoryPage<T>> readPage(HistoryQuery<T> query, int pageNumber) {
+        return query.readPage(session).exceptionallyCompose(failure -> {
+            if (pageNumber == 1
+                    || maxPageCount == MAX_PAGE_COUNT
+                    || !isRefusal(failure, Refusal.RATE_LIMITED)
+                    || ++retryCount > MAX_RATE_LIMIT_RETRY_COUNT) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            var delay = new CompletableFuture<Boolean>();
+            session.scheduleTask(RATE_LIMIT_DELAY_MS, () -> delay.complete(true));
+            return delay.thenCompose(_ -> readPage(query, pageNumber));
+        });
+    }
+
+    private static boolean isRefusal(Throwable failure, Refusal refusal) {
+        return failure.getCause() instanceof ExchangeException.Refused refused && refused.getRefusal() == refusal;
+    }
+
+    private void addRow(T row) {
+        if (remainingSkipCount > 0) {
+            remainingSkipCount--;
+        } else if (rows.size() < limit) {
+            rows.add(row);
+        }
+    }
+
+    private List<T> selectRows() {
         if (gaps.isEmpty()) {
             return isFromStart ? rows : rows.reversed();
         }

@@ -5,6 +5,7 @@ import com.lucerna.exchange.client.history.FundingRate;
 import com.lucerna.exchange.client.history.HistoryQuery;
 import com.lucerna.exchange.client.history.PublicTrade;
 import com.lucerna.exchange.protocol.Candle;
+import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.call.Json;
@@ -12,9 +13,11 @@ import com.lucerna.exchange.webapi.call.Parameters;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.market.PublicData;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -29,6 +32,8 @@ public final class MarketHistoryEndpoints {
     private static final List<String> INTERVALS =
             List.of("1m 3m 5m 15m 30m 1h 2h 4h 6h 8h 12h 1d 3d 1w".split(" ", -1));
     private static final Map<Character, Integer> MINUTES_BY_UNIT = Map.of('m', 1, 'h', 60, 'd', 1440, 'w', 10_080);
+    private static final Set<FillKind> BOOK_TRADE_KINDS =
+            EnumSet.complementOf(EnumSet.of(FillKind.DELEVERAGE, FillKind.NULL_VAL));
 
     private final PublicData data;
 
@@ -48,19 +53,22 @@ public final class MarketHistoryEndpoints {
                 "GET /fapi/v1/klines", this::listCandles);
     }
 
+    /** Omits deleveraging, as the candles do. An archive of an earlier release ignores the query's kinds. */
     private CompletableFuture<JsonNode> listTrades(
             Parameters parameters, BiFunction<PublicTrade, Market, JsonNode> formatter) {
         return data.getCatalog()
                 .resolveMarket(parameters.getText("symbol"))
-                .thenCompose(_ -> listRows(
-                        parameters,
-                        HistoryCall.Listing.createMarketListing(
-                                HistoryQuery.TRADES,
-                                "fromId",
-                                500,
-                                PublicTrade::timeMs,
-                                PublicTrade::marketId,
-                                formatter)));
+                .thenCompose(_ -> createCall(parameters)
+                        .listRows(
+                                HistoryCall.Listing.createMarketListing(
+                                        HistoryQuery.TRADES.withFillKinds(BOOK_TRADE_KINDS),
+                                        "fromId",
+                                        500,
+                                        PublicTrade::timeMs,
+                                        PublicTrade::marketId,
+                                        formatter),
+                                trade -> BOOK_TRADE_KINDS.contains(trade.kind()),
+                                1));
     }
 
     private CompletableFuture<JsonNode> listFundingRates(Parameters parameters) {
@@ -97,7 +105,11 @@ public final class MarketHistoryEndpoints {
     }
 
     private <T> CompletableFuture<JsonNode> listRows(Parameters parameters, HistoryCall.Listing<T> listing) {
-        return new HistoryCall(data.getSession(), data.getCatalog(), parameters).listRows(listing);
+        return createCall(parameters).listRows(listing, _ -> true, 1);
+    }
+
+    private HistoryCall createCall(Parameters parameters) {
+        return new HistoryCall(data.getSession(), data.getCatalog(), parameters);
     }
 
     private static ObjectNode formatTrade(PublicTrade trade, Market market) {

@@ -4,6 +4,7 @@ import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.Depth;
 import com.lucerna.exchange.client.stream.StreamEvents;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TradeEventDecoder;
 import com.lucerna.exchange.webapi.call.Json;
@@ -155,8 +156,8 @@ final class MarketStream {
 
     void handleMarketEvent(int templateId, DirectBuffer buffer, int offset) {
         feeds.recordEvent(Topic.Source.TRADES, StreamEvents.getSequence(buffer, offset));
-        if (templateId == TradeEventDecoder.TEMPLATE_ID) {
-            Messages.wrapDecoder(trade, buffer, offset);
+        if (templateId == TradeEventDecoder.TEMPLATE_ID
+                && Messages.wrapDecoder(trade, buffer, offset).kind() != FillKind.DELEVERAGE) {
             publish(Topic.TRADE, "trade", event -> addTradeFields(event).put("t", trade.sequence()));
             publish(
                     Topic.AGGREGATE_TRADE,

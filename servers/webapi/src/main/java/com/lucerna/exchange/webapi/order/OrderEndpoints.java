@@ -35,9 +35,7 @@ import tools.jackson.databind.JsonNode;
 public final class OrderEndpoints {
     private static final int MAX_BATCH_LENGTH = 100;
 
-    /** The reply is built in memory, at about 350 bytes an order. */
-    private static final int MAX_LISTED_ORDERS = 10_000;
-
+    private final OpenOrderLists openOrderLists = new OpenOrderLists();
     private final MarketCatalog catalog;
 
     public OrderEndpoints(MarketCatalog catalog) {
@@ -230,8 +228,10 @@ public final class OrderEndpoints {
             Parameters parameters,
             Predicate<OrderState> filter,
             BiFunction<OrderState, Market, JsonNode> formatter) {
-        return account.limitLists(() -> readOpenOrders(account, parameters)
-                .thenCompose(orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
+        return account.limitLists(() -> openOrderLists.readOrders(
+                account,
+                getMarketId(parameters),
+                orders -> catalog.loadMarkets(orders.stream().mapToInt(OrderState::marketId))
                         .thenCompose(_ -> {
                             Map<Integer, Market> markets = catalog.getMarketsById();
                             return CompletableFuture.supplyAsync(() -> Json.writeArray(orders.stream()
@@ -242,36 +242,40 @@ public final class OrderEndpoints {
     }
 
     CompletableFuture<List<OrderState>> readOpenOrders(WebAccount account, Parameters parameters) {
-        int marketId = parameters.has("symbol")
-                ? catalog.getMarket(parameters.getText("symbol")).getId()
-                : 0;
-        return account.session.readOpenOrders(marketId, MAX_LISTED_ORDERS).thenApply(OrderEndpoints::checkListLength);
+        return openOrderLists.readOrders(account, getMarketId(parameters), CompletableFuture::completedFuture);
     }
 
-    private static List<OrderState> checkListLength(List<OrderState> orders) {
-        if (orders.size() > MAX_LISTED_ORDERS) {
-            throw new ApiException(
-                    ApiException.BAD_PARAMETER,
-                    "More than " + MAX_LISTED_ORDERS
-                            + " orders are open; name a symbol, or read them over the binary protocol.");
-        }
-        return orders;
+    private int getMarketId(Parameters parameters) {
+        return parameters.has("symbol")
+                ? catalog.getMarket(parameters.getText("symbol")).getId()
+                : 0;
     }
 
     private CompletableFuture<OrderState> readOrder(WebAccount account, Parameters parameters) {
         long orderId = parameters.getLong("orderId", 0);
         String clientOrderId = getClientOrderId(parameters);
         return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market ->
-                        findOrder(account, orderId, clientOrderId, order -> order.marketId() == market.getId()));
+                .thenCompose(market -> findOrder(
+                        account, market.getId(), orderId, clientOrderId, order -> order.marketId() == market.getId()));
     }
 
     static CompletableFuture<OrderState> findOrder(
             WebAccount account, long orderId, String clientOrderId, Predicate<OrderState> filter) {
+        return findOrder(account, 0, orderId, clientOrderId, filter);
+    }
+
+    /**
+     * Returns the latest order that passes {@code filter}, which may be older than the one that now has its client order id.
+     * A {@code marketId} other than 0 narrows the archive's search.
+     */
+    static CompletableFuture<OrderState> findOrder(
+            WebAccount account, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
         return account.session
                 .readOrder(orderId, clientOrderId)
-                .thenCompose(known ->
-                        known.isPresent() ? completedFuture(known) : findClosedOrder(account, orderId, clientOrderId))
+                .thenCompose(known -> known.filter(order -> orderId != 0 || filter.test(order))
+                                .isPresent()
+                        ? completedFuture(known)
+                        : findClosedOrder(account, marketId, orderId, clientOrderId, filter))
                 .thenApply(known -> requireOrder(known.filter(filter)));
     }
 
@@ -281,10 +285,12 @@ public final class OrderEndpoints {
 
     /** Reads the archive. If that fails, the order's last event stands in, although it has no creation time. */
     private static CompletableFuture<Optional<OrderState>> findClosedOrder(
-            WebAccount account, long orderId, String clientOrderId) {
-        return HistoryWindow.findClosedOrder(account.session, orderId, clientOrderId)
+            WebAccount account, int marketId, long orderId, String clientOrderId, Predicate<OrderState> filter) {
+        return HistoryWindow.findClosedOrder(account.session, marketId, orderId, clientOrderId, filter)
                 .exceptionallyCompose(failure -> {
-                    Optional<OrderState> cached = account.stream.findClosedOrder(orderId, clientOrderId);
+                    Optional<OrderState> cached = account.stream
+                            .findClosedOrder(orderId, clientOrderId)
+                            .filter(order -> orderId != 0 || filter.test(order));
                     return cached.isPresent() ? completedFuture(cached) : CompletableFuture.failedFuture(failure);
                 });
     }

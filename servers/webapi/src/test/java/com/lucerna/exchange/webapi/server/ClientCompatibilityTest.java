@@ -4,7 +4,6 @@ import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.stream.Collectors;
@@ -68,7 +67,6 @@ class ClientCompatibilityTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb24-open-orders", message = "More than 10000 orders")
     void listsMoreThanTenThousandOpenOrders() throws IOException {
         IntStream.range(0, 10_001).forEach(_ -> fixture.shard.orders.addOrder(1, "", 5, 0));
 
@@ -76,6 +74,12 @@ class ClientCompatibilityTest {
 
         assertThat(response.status())
                 .as(response.body().path("msg").asString(""))
+                .isEqualTo(200);
+        assertThat(response.body().findValuesAsString("orderId"))
+                .hasSize(10_001)
+                .doesNotHaveDuplicates();
+        assertThat(sendCall("GET", "v1/openAlgoOrders", "").status())
+                .as("a second long list")
                 .isEqualTo(200);
     }
 

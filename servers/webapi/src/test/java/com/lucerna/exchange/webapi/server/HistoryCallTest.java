@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.history.HistoryPage;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -25,10 +24,14 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -52,7 +55,6 @@ class HistoryCallTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "ledger-05", message = "rows of a list that two archives answered")
     void refusesOrCompletesAListWhoseFirstPageHasAGap() throws IOException {
         var incomplete = new Selection(List.of(10L, 30L, 40L), List.of(new HistoryPage.Gap(15, 25)), 2);
         var complete = new Selection(10L, 20L, 30L, 40L);
@@ -71,7 +73,6 @@ class HistoryCallTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "reports-03", message = "rows of page=2")
     void refusesOrAppliesThePageParameterOfIncome() throws IOException {
         setArchive(_ -> new Selection(1L, 2L, 3L, 4L), (rowId, writer) -> encodeFee(rowId, 100, writer));
         assertThat(getBody(sendRead("v1/income", "startTime=1&limit=2")).findValuesAsString("tranId"))
@@ -87,7 +88,6 @@ class HistoryCallTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "ledger-11", message = "the lookup in the first market")
     void findsAnOrderWhoseClientOrderIdAnotherMarketHasReused() throws IOException {
         // Order 1 is in market 1, and order 2 in market 2.
         setArchive(
@@ -105,9 +105,66 @@ class HistoryCallTest {
         assertThat(getBody(response).findValuesAsString("orderId")).containsExactly("1");
     }
 
+    @Test
+    void endsTheLatestRowsAtAGapThatOnlyTheFirstPageNames() throws IOException {
+        var incomplete = new Selection(List.of(10L, 20L, 40L, 50L), List.of(new HistoryPage.Gap(25, 35)), 3);
+        var readCount = new AtomicInteger();
+        setArchive(
+                _ -> readCount.getAndIncrement() == 0 ? incomplete : new Selection(10L, 20L, 30L, 40L, 50L),
+                (rowId, writer) -> encodeFee(rowId, rowId, writer));
+
+        assertThat(getBody(sendRead("v1/income", "")).findValuesAsString("tranId"))
+                .containsExactly("40", "50");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "startTime=1&limit=1500&page=1, 1, 1500",
+        "startTime=1&limit=1500&page=13, 18001, 19500",
+        "startTime=1&limit=1500&page=14, 19501, 20000",
+        "startTime=1&limit=1500&page=15, 1, 0",
+        "limit=7&page=3, 19980, 19986"
+    })
+    void pagesThroughTheRowsOfOneMillisecond(String parameters, long firstId, long lastId) throws IOException {
+        var selection = new Selection(LongStream.rangeClosed(1, 20_000).boxed().toArray(Long[]::new));
+        setArchive(_ -> selection, (rowId, writer) -> encodeFee(rowId, 100, writer));
+
+        assertThat(getBody(sendRead("v1/income", parameters)).findValuesAsString("tranId"))
+                .isEqualTo(LongStream.rangeClosed(firstId, lastId)
+                        .mapToObj(Long::toString)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "-1", "1002", "9223372036854775807", "two"})
+    void refusesAPageNumberOutOfRange(String pageNumber) throws IOException {
+        assertThat(sendRead("v1/income", "page=" + pageNumber).getCode()).isEqualTo(ApiException.BAD_PARAMETER);
+    }
+
+    @Test
+    void findsAClosedOrderWhoseClientOrderIdIsOpenInAnotherMarket() throws IOException {
+        fixture.shard.orders.addOrder(2, "entry", 5, 0);
+        setArchive(query -> new Selection((long) query.marketId()), HistoryCallTest::encodeFilledOrder);
+
+        assertThat(getBody(sendRead("v1/order", "symbol=M1&origClientOrderId=entry"))
+                        .findValuesAsString("status"))
+                .containsExactly("FILLED");
+    }
+
+    @Test
+    void findsAnOrderAfterAnEmptyPage() throws IOException {
+        var readCount = new AtomicInteger();
+        setArchive(
+                _ -> new Selection(List.of(1L), List.of(), readCount.getAndIncrement()),
+                HistoryCallTest::encodeFilledOrder);
+
+        assertThat(getBody(sendRead("v1/order", "symbol=M1&origClientOrderId=entry"))
+                        .findValuesAsString("orderId"))
+                .containsExactly("1");
+    }
+
     /** Candles and tickers omit deleveraging, so a client must be able to omit it from the trades. */
     @Test
-    @ExpectedFailure(bug = "reports-06", message = "rows that equal the book trade")
     void omitsOrMarksDeleveragingInPublicTrades() throws IOException {
         setArchive(
                 _ -> new Selection(1L, 2L),
@@ -134,6 +191,9 @@ class HistoryCallTest {
                 .filteredOn(trades.getFirst()::equals)
                 .as("rows that equal the book trade")
                 .hasSize(1);
+        assertThat(getBody(connection.call("GET /fapi/v1/aggTrades?symbol=M1&limit=1 HTTP/1.1\r\n\r\n"))
+                        .findValuesAsString("a"))
+                .containsExactly("1");
     }
 
     /** Answers each history query with one page of its selection. The cursor is the id of the next row. */

@@ -88,6 +88,8 @@ final class ScriptedShard implements LinkListener {
     /** The last sequence number of the account and of each market. */
     private long sequence = 1;
 
+    volatile FillKind tradeKind = FillKind.TAKER;
+
     ScriptedShard(ScheduledExecutorService thread) {
         this.thread = thread;
     }
@@ -112,7 +114,7 @@ final class ScriptedShard implements LinkListener {
                                 .sequence(sequence)
                                 .marketId(1)
                                 .takerSide(Side.BUY)
-                                .kind(FillKind.TAKER)
+                                .kind(tradeKind)
                                 .priceTicks(100)
                                 .lots(1));
             case ACCOUNT ->

@@ -3,6 +3,7 @@ package com.lucerna.exchange.webapi.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.FillKind;
 import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,19 @@ class StreamDeliveryTest {
         publishEvents();
 
         assertThat(socket.readMessage().get("a").asLong()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"m1@trade, t", "m1@aggTrade, a"})
+    void omitsDeleveragingFromTheTrades(String name, String idName) throws Exception {
+        TestConnection socket = subscribe(fixture, name);
+
+        fixture.shard.tradeKind = FillKind.DELEVERAGE;
+        publishEvents();
+        fixture.shard.tradeKind = FillKind.TAKER;
+        publishEvents();
+
+        assertThat(socket.readMessage().get(idName).asLong()).isEqualTo(3);
     }
 
     @Test

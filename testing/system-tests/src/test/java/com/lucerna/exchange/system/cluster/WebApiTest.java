@@ -212,22 +212,27 @@ final class WebApiTest {
     @Test
     void listsNoMoreOrdersThanItCanHoldInMemory() throws Exception {
         ApiKey key = createKey();
-        exchange.administer(new AdminCommands().setAccount(key.keyId(), 20_000, 1_000_000));
+        placeRestingOrders(key, 100_000);
+        exchange.administer(new AdminCommands().setAccount(key.keyId(), 100_000, /* the default rate */ 0));
+        assertThat(JsonMapper.shared()
+                        .readTree(first.getSigned("/fapi/v1/openOrders", key).body())
+                        .size())
+                .isEqualTo(100_000);
+
+        placeRestingOrders(key, 100_001);
+
+        assertThat(first.getSigned("/fapi/v1/openOrders", key).body()).contains("More than 200000 orders");
+    }
+
+    private static void placeRestingOrders(ApiKey key, int orderCount) {
+        exchange.administer(new AdminCommands().setAccount(key.keyId(), 300_000, 1_000_000));
         try (ExchangeClient trader = exchange.connectClient(key.keyId())) {
             var order = new OrderRequest().setLimit(TestExchange.MARKET_ID, Side.BUY, TestExchange.PRICE_TICKS - 1, 1);
-            for (int frame = 0; frame < 50; frame++) {
+            for (int remainingCount = orderCount; remainingCount > 0; remainingCount -= 200) {
                 var commands = new Commands();
-                IntStream.range(0, 200).forEach(_ -> commands.placeOrder(order));
+                IntStream.range(0, Math.min(200, remainingCount)).forEach(_ -> commands.placeOrder(order));
                 trader.executeBatch(commands);
             }
-            assertThat(JsonMapper.shared()
-                            .readTree(
-                                    first.getSigned("/fapi/v1/openOrders", key).body()))
-                    .hasSize(10_000);
-
-            trader.placeOrder(order);
-
-            assertThat(first.getSigned("/fapi/v1/openOrders", key).body()).contains("More than 10000 orders");
         }
     }
 
