@@ -1,6 +1,6 @@
 # new-money-04: With one gateway, `upgrade run` leaves the archives on the old release
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -9,7 +9,6 @@ It still stores the log. The command exits with 0 and does not mention the archi
 
 **Cause.** Only `Upgrade.restartGateways` restarts the archives, and `UpgradeCommand` skips that call if there is one gateway.
 
-No fix has been tried yet.
+**Fix.** The command restarts the archives whatever the number of gateways. With one archive, history reads pause for its restart.
 
-**Test.** `UpgradeCommandTest.restartsTheArchiveOfADeploymentWithOneGateway` is an expected failure. It checks the restart, with
-one build on both sides.
+**Test.** `UpgradeCommandTest.restartsTheArchiveOfADeploymentWithOneGateway`. It checks the restart, with one build on both sides.

@@ -1,6 +1,6 @@
 # operations-03: A failed `upgrade retire` retires a future cluster
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -11,6 +11,7 @@ Deleting the file repairs it.
 **Cause.** `LocalCluster.retireGeneration` writes the marker before it loads the cluster's file, and
 `DeploymentBuilder.addGeneration` ignores an existing marker.
 
-No fix has been tried yet.
+**Fix.** The command loads the cluster's file before it writes anything. Adding a generation also deletes a marker that an earlier release left.
+It has no cost.
 
-**Test.** `DeploymentBuilderTest.failedRetirementDoesNotRetireAFutureGeneration` is an expected failure.
+**Test.** `DeploymentBuilderTest.failedRetirementDoesNotRetireAFutureGeneration`.

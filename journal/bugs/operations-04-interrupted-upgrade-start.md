@@ -1,6 +1,6 @@
 # operations-04: An interrupted `upgrade start` blocks every later upgrade
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -10,6 +10,12 @@ existing `tls-key.pem`. Trading continues.
 **Cause.** `DeploymentBuilder.addGeneration` writes keys and logs first and the cluster's file last. A repeat therefore selects
 the same generation, and `LocalProvisioner` refuses to overwrite its keys.
 
-No fix has been tried yet.
+**Fix.** A marker in each new server's key directory exists until the configuration names that server, and a repeat replaces the files
+beside it. That covers `cluster add-archive` too. A lock refuses a second command that adds servers meanwhile.
 
-**Test.** `DeploymentBuilderTest.addsAGenerationAfterAnInterruptedAttempt` is an expected failure.
+Deleting every file of an unconfigured server was rejected: a lost `cluster-G.toml` would then cost that cluster's keys and logs. Without the marker,
+as after an interrupted command of an earlier release, the error names the directories to empty.
+
+**Cost.** The new file `.provisioning.lock`.
+
+**Tests.** `DeploymentBuilderTest.addsAGenerationAfterAnInterruptedAttempt`, `keepsTheFilesOfAServerWhoseConfigurationIsLost`.

@@ -1,6 +1,6 @@
 # operations-06: A rolling restart stops the only running gateway
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -10,6 +10,7 @@ on an overloaded host.
 **Cause.** `UpgradeCommand` counts configured gateways instead of running ones, and `Upgrade.restartGatewaysOnly` goes by index
 without checking that another is ready. reports-08 is the same loop in another command.
 
-No fix has been tried yet.
+**Fix.** `LocalCluster.restartInTurn` is now the only rolling restart, for archives too. It takes the servers that are not ready first, and before
+each step waits until those that it has restarted are ready. It costs two status reads for each server.
 
-**Test.** `AdministratorCommandTest.rollingRestartsKeepOneGatewayRunning` is an expected failure.
+**Test.** `AdministratorCommandTest.rollingRestartsKeepOneGatewayRunning`.

@@ -1,6 +1,6 @@
 # operations-09: Commands run as root leave files that the service user cannot open
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -10,7 +10,10 @@ its next start. After `restore`, no operator starts. `chown -R` on the deploymen
 **Cause.** `BundleInstaller` rewrites even unchanged secrets, and `DurableFiles.replaceFile` gives the new file mode 0600 and the
 caller as its owner. `restore` also creates its files as the caller. Only `deploy/systemd/install` changes the owner afterwards.
 
-No fix has been tried yet.
+**Fix.** `FileOwners` gives a file that root has created to the owner of its directory. `DurableFiles` applies it before it publishes a file, and keeps
+the owner of a file that it replaces. At the end of every command it is applied to `data/`, `snapshots/` and `logs/`. It is not applied to all of
+`keys/`, because the administrator's keys may belong to root on purpose.
 
-**Test.** `BundleTest.installationAsRootKeepsTheOwnerOfTheKeys` is an expected failure. It runs only as root, and covers `host
-install`. The case of `restore` has no test.
+**Cost.** A command that runs as root in another user's deployment lists those directories once. If it is killed, the owners are set by the next command.
+
+**Tests.** `BundleTest.installationAsRootKeepsTheOwnerOfTheKeys` and `AdministratorCommandTest.restoreAsRootLeavesFilesOfTheServiceUser`. Both run only as root.

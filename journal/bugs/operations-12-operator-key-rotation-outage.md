@@ -1,6 +1,6 @@
 # operations-12: Replacing one operator's TLS key stops trading
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -11,7 +11,11 @@ an overloaded host, and lost no acknowledged order.
 **Cause.** `PinnedKeys` holds one key for each server, so the old and the new key never overlap. `deploy/systemd/install` always
 restarts the server, and the manual names no order.
 
-No fix has been tried yet.
+**Fix.** Two trusted keys would not help: a peer learns of the new key only from its own installation. So the order changes, and the installation
+enforces it. `deploy/systemd/install` runs `lucerna doctor --before-restart`, and does not restart a voting operator unless the other voters, with keys that this
+host trusts, are a majority. That also guards every other rolling installation. The manual gives an order that is never refused.
 
-**Test.** `BundleTest.operatorsKeepAMajorityWhileTheyInstallANewKeyInTurn` is an expected failure. It shows the refused key in the
-installed files, and starts no server. A fix that only changes the procedure must change the steps of the test too.
+**Cost.** An installation out of order exits with 1 and must be repeated. The check needs the peers' status ports.
+
+**Test.** `AdministratorCommandTest.refusesARestartThatLeavesNoMajorityWithTrustedKeys`. It replaces an expected failure in `BundleTest`, which asked that a host
+trust a key before its own installation.

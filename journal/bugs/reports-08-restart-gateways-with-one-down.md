@@ -1,6 +1,6 @@
 # reports-08: `cluster restart-gateways` stops the only running gateway
 
-State: open.
+State: fixed.
 
 **Found by** a user.
 
@@ -10,6 +10,6 @@ on an overloaded host.
 **Cause.** `ClusterCommand.RestartGateways` goes by index without checking that another gateway is ready, like the loop of
 operations-06.
 
-No fix has been tried yet.
+**Fix.** The command uses the rolling restart of [operations-06](operations-06-rolling-restart-stops-last-gateway.md), at the same cost.
 
-**Test.** `AdministratorCommandTest.rollingRestartsKeepOneGatewayRunning` is an expected failure.
+**Test.** `AdministratorCommandTest.rollingRestartsKeepOneGatewayRunning`.

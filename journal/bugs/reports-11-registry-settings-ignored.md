@@ -1,6 +1,6 @@
 # reports-11: `settings.toml` accepts a `[registry]` table that nothing reads
 
-State: open.
+State: fixed.
 
 **Found by** a user.
 
@@ -9,6 +9,9 @@ the `[registry]` table of `lucerna.toml`.
 
 **Cause.** `Deployment.SETTINGS_TABLES` lists `registry`, but no caller of `loadSettings` asks for it.
 
-No fix has been tried yet.
+**Fix.** The table is refused, by the registry too, and the error names `lucerna.toml`. `init`, `bundle` and `doctor` now read every table as its server does;
+`doctor` used to pass a wrong key in `[web]`, `[gateway]` or `[archive]`.
 
-**Test.** `DeploymentBuilderTest.refusesASettingsTableThatNoServerReads` is an expected failure.
+**Cost.** A deployment with that table must remove it before it upgrades.
+
+**Tests.** `DeploymentBuilderTest.refusesASettingsTableThatNoServerReads`, `DoctorTest.refusesAnUnknownKeyInEveryTable`.

@@ -1,14 +1,18 @@
 package com.lucerna.exchange.cli;
 
 import com.lucerna.exchange.affinity.CpuPlacement;
+import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -40,7 +44,28 @@ public final class LucernaCommand implements IVersionProvider {
         (named.isEmpty() ? all : named).forEach(provider -> commandLine.addSubcommand(provider.get()));
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(LucernaCommand::executeCommand)
                 .setExecutionExceptionHandler(LucernaCommand::reportFailure);
+    }
+
+    /** Whatever its outcome, a command that ran as root leaves files that the servers' user can open. */
+    private static int executeCommand(ParseResult parseResult) {
+        try {
+            return new CommandLine.RunLast().execute(parseResult);
+        } finally {
+            CommandLine commandLine = parseResult.asCommandLineList().getLast();
+            OptionSpec option = commandLine.getCommandSpec().findOption("--dir");
+            if (option != null && option.getValue() instanceof Path directory) {
+                try {
+                    FileOwners.inheritServerFileOwners(directory);
+                } catch (IOException exception) {
+                    // The exit code must report the command's own outcome, such as that of a deposit.
+                    commandLine
+                            .getErr()
+                            .println("error: cannot set the owners of the files in " + directory + ": " + exception);
+                }
+            }
+        }
     }
 
     private static String getName(ServiceLoader.Provider<Subcommand> provider) {

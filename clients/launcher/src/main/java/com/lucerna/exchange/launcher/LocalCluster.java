@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -82,12 +84,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the operators of a cluster, and leaves it out of later starts. Its files stay. */
     public void retireGeneration(int generation) {
+        List<Node> operators = Node.listOperators(deployment, generation);
         DurableFiles.replaceFile(
                 deployment.getRetiredMarker(generation),
                 "While this file exists, 'lucerna cluster' ignores this cluster.\n",
                 DurableFiles.Access.PUBLIC);
         ScrapeTargets.writeFile(deployment);
-        Node.listOperators(deployment, generation).forEach(this::killNode);
+        operators.forEach(this::killNode);
     }
 
     /** Starts one server unless it is running, and does not wait for it. */
@@ -108,15 +111,46 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /**
+     * Restarts {@code nodes} one at a time with {@code restart}, which waits until its server is ready. Those that are not
+     * ready go first, so that the last one that serves is never stopped.
+     */
+    public void restartInTurn(List<Node> nodes, Consumer<Node> restart) {
+        List<Node> remainingNodes = new ArrayList<>(nodes);
+        while (!remainingNodes.isEmpty()) {
+            waitUntilReady(nodes.stream()
+                    .filter(node -> !remainingNodes.contains(node))
+                    .toList());
+            List<Node> readyNodes = listReadyNodes(remainingNodes);
+            Node next = remainingNodes.stream()
+                    .filter(node -> !readyNodes.contains(node))
+                    .findFirst()
+                    .orElse(remainingNodes.getFirst());
+            restart.accept(next);
+            remainingNodes.remove(next);
+        }
+    }
+
+    /** Stops one server, starts it, and waits until it is ready. */
+    public void restartNode(Node node) {
+        stopNodes(List.of(node));
+        startNode(node);
+        waitUntilReady(List.of(node));
+    }
+
+    private List<Node> listReadyNodes(List<Node> nodes) {
+        return statusClient.readStatuses(nodes).entrySet().stream()
+                .filter(entry -> entry.getValue().path("ready").asBoolean(true)
+                        && !entry.getValue().path("role").asString("").equals("RECOVERING"))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Waits until the registry answers, operators have recovered and gateways accept logins. Fails if one exits. */
     public void waitUntilReady(List<Node> nodes) {
         Waits.waitUntil("the servers are ready; see " + deployment.directory().resolve("logs"), START_TIMEOUT, () -> {
             nodes.forEach(this::checkRunning);
-            return statusClient.readStatuses(nodes).values().stream()
-                            .filter(status -> status.path("ready").asBoolean(true)
-                                    && !status.path("role").asString("").equals("RECOVERING"))
-                            .count()
-                    == nodes.size();
+            return listReadyNodes(nodes).size() == nodes.size();
         });
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The directory that {@code lucerna init} creates: configuration, keys and the data of each server. */
@@ -20,7 +21,7 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
     private static final Pattern CLUSTER_FILE_NAME = Pattern.compile("cluster-([0-9]{1,9})\\.toml");
     private static final Pattern ARCHIVE_FILE_NAME = Pattern.compile("archive-(0|[1-9][0-9]{0,8})\\.toml");
     private static final List<String> SETTINGS_TABLES =
-            List.of("operator", "log", "snapshot", "gateway", "registry", "web", "archive");
+            List.of("operator", "log", "snapshot", "gateway", "web", "archive");
 
     public static boolean isInitialized(Path directory) {
         return Files.exists(directory.resolve(EXCHANGE_FILE_NAME));
@@ -85,23 +86,29 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
 
     /** Returns the record {@code defaults} with the values that a table of the optional settings file overrides. */
     public <T extends Record> T loadSettings(String tableName, Class<T> type, T defaults) {
-        Path file = getSettingsFile();
-        if (!Files.exists(file)) {
-            return defaults;
+        ObjectNode values = TomlFiles.toTree(defaults);
+        if (readSettings().get(tableName) instanceof ObjectNode overrides) {
+            values.setAll(overrides);
         }
-        ObjectNode document = TomlFiles.readTree(file);
+        return TomlFiles.convertTree(values, type, getSettingsFile() + " [" + tableName + "]");
+    }
+
+    /** Throws if the settings file has a table that no server reads. */
+    public void checkSettingsTables() {
+        readSettings();
+    }
+
+    private ObjectNode readSettings() {
+        Path file = getSettingsFile();
+        ObjectNode document = Files.exists(file) ? TomlFiles.readTree(file) : JsonNodeFactory.instance.objectNode();
         for (var property : document.properties()) {
             if (!SETTINGS_TABLES.contains(property.getKey())
                     || !property.getValue().isObject()) {
-                throw new UserInputException(
-                        file + ": unknown key " + property.getKey() + "; the known tables are " + SETTINGS_TABLES);
+                throw new UserInputException(file + ": unknown key " + property.getKey() + "; the known tables are "
+                        + SETTINGS_TABLES + ", and the table [registry] is in " + EXCHANGE_FILE_NAME);
             }
         }
-        ObjectNode values = TomlFiles.toTree(defaults);
-        if (document.get(tableName) instanceof ObjectNode overrides) {
-            values.setAll(overrides);
-        }
-        return TomlFiles.convertTree(values, type, file + " [" + tableName + "]");
+        return document;
     }
 
     public static String getOperatorName(int generation, int operatorId) {

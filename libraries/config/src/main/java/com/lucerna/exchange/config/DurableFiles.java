@@ -13,7 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /**
  * Atomic and durable changes of small files. After a crash or a power loss a file has its whole old or its whole new
- * content, and the new one once the call has returned. Missing parent directories are created.
+ * content, and the new one once the call has returned. Missing parent directories are created. A file that root writes keeps
+ * its owner, or gets that of its directory.
  */
 public final class DurableFiles {
     /** Who may read a file. Only its owner may write it. */
@@ -75,6 +76,7 @@ public final class DurableFiles {
         try {
             Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(access.permissions));
             Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            FileOwners.copyOwner(Files.exists(file) ? file : directory, temporaryFile);
             publisher.publishFile(temporaryFile);
         } finally {
             Files.deleteIfExists(temporaryFile);
@@ -86,6 +88,7 @@ public final class DurableFiles {
         if (!Files.isDirectory(directory)) {
             createDirectories(getParent(directory));
             Files.createDirectories(directory);
+            FileOwners.inheritOwner(directory);
             syncDirectory(getParent(directory));
         }
     }

@@ -35,6 +35,11 @@ public record KeyDirectory(Path path) {
         return path.resolve("log-not-created");
     }
 
+    /** Returns the file that exists while a command creates the server, until the configuration names it. */
+    public Path getUnfinishedMarker() {
+        return path.resolve("server-not-configured");
+    }
+
     /** Returns the file that exists once the registry has run. */
     public Path getDatabaseMarker() {
         return path.resolve("database-created");

@@ -8,6 +8,7 @@ import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.Bundle;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
+import com.lucerna.exchange.launcher.provision.SettingsCheck;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class BundleCommand implements Subcommand, Runnable {
         if (!publicKeys.isPresent() && (mirrorHost != null || !names.isEmpty())) {
             throw new UserInputException("a NAME or --registry-mirror needs --public-keys");
         }
+        SettingsCheck.checkAllTables(deployment);
         DeploymentBuilder.replaceKeys(
                 deployment, names.stream().map(Node::parseName).toList(), publicKeys.createProvisioner());
         if (mirrorHost != null) {

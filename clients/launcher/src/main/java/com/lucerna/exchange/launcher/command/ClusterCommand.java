@@ -89,14 +89,13 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
-            for (Node gateway : cluster.listLocalNodes().stream()
+            List<Node> gateways = cluster.listLocalNodes().stream()
                     .filter(node -> node.kind() == Node.Kind.GATEWAY)
-                    .toList()) {
-                cluster.stopNodes(List.of(gateway));
-                cluster.startNode(gateway);
-                cluster.waitUntilReady(List.of(gateway));
+                    .toList();
+            cluster.restartInTurn(gateways, gateway -> {
+                cluster.restartNode(gateway);
                 System.out.println("Restarted " + gateway.getName() + ".");
-            }
+            });
         }
     }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code lucerna doctor}. */
@@ -30,12 +31,23 @@ public final class DoctorCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private final DeploymentOption deploymentOption = new DeploymentOption();
 
+    @Option(
+            names = "--before-restart",
+            paramLabel = "NAME",
+            description = "Check only that the other operators keep a majority while this server restarts.")
+    private @Nullable String restartedName;
+
     @Spec
     private @Nullable CommandSpec spec;
 
     @Override
     public Integer call() {
         Deployment deployment = deploymentOption.loadDeployment();
+        if (restartedName != null) {
+            Node node = Node.parseName(restartedName);
+            return runChecks(List.of(new Check(
+                    "restart of " + node.getName(), () -> new RestartCheck(deployment).checkMajorityRemains(node))));
+        }
         var cluster = new LocalCluster(deployment, true);
         List<Node> localNodes = cluster.listLocalNodes();
         boolean isAdministrator = Files.exists(deployment.getAuthorityKeyFile());
@@ -51,6 +63,10 @@ public final class DoctorCommand implements Subcommand, Callable<Integer> {
                                 isAdministrator ? links.listAdministratorLinks() : Stream.of())
                         .distinct()
                         .toList()));
+        return runChecks(checks);
+    }
+
+    private int runChecks(List<Check> checks) {
         List<Check.Result> results;
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
             results =

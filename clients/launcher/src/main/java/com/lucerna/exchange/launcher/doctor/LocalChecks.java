@@ -8,10 +8,8 @@ import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.KeyChecks;
 import com.lucerna.exchange.launcher.provision.NodeFiles;
+import com.lucerna.exchange.launcher.provision.SettingsCheck;
 import com.lucerna.exchange.launcher.provision.TrustedKeys;
-import com.lucerna.exchange.operator.settings.OperatorSettings;
-import com.lucerna.exchange.operator.settings.SnapshotSettings;
-import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.volume.Volume;
 import java.io.IOException;
@@ -50,9 +48,7 @@ record LocalChecks(Deployment deployment) {
 
     private String checkFiles() {
         AuthorityTrustManager.load(deployment);
-        deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
-        deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT);
-        deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS);
+        SettingsCheck.checkAllTables(deployment);
         int generation = deployment.listGenerations().getLast();
         return "generation=" + generation + " fingerprint="
                 + TrustedKeys.collectForCluster(deployment, generation).computeFingerprint();

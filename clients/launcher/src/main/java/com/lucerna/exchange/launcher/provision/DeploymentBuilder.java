@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.ArchiveConfig;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ExchangeConfig;
 import com.lucerna.exchange.config.ExchangeConfig.GatewayConfig;
 import com.lucerna.exchange.config.ExchangeConfig.RegistryConfig;
@@ -93,13 +94,14 @@ public final class DeploymentBuilder {
                 builder.planCluster(plan.operatorHosts(), 1, 0, RulesVersion.CURRENT, plan.electionTimeoutMs());
         List<ArchiveConfig> archives = mapWithIndex(archiveHosts, builder::planArchive);
 
+        SettingsCheck.checkAllTables(deployment);
         writeAdministratorKeys(deployment, adminKey);
         builder.provisionNodes(deployment);
         mirror.ifPresent(config -> TomlFiles.write(MirrorConfig.getFile(deployment), config));
         IntStream.range(0, archives.size()).forEach(id -> deployment.saveArchive(id, archives.get(id)));
         deployment.saveCluster(cluster);
         deployment.saveExchange();
-        ScrapeTargets.writeFile(deployment);
+        builder.finishNodes(deployment);
         return deployment;
     }
 
@@ -110,17 +112,21 @@ public final class DeploymentBuilder {
             int sourceGeneration,
             int rulesVersion,
             Provisioner provisioner) {
-        var builder = new DeploymentBuilder(deployment, provisioner);
-        ClusterConfig cluster = builder.planCluster(
-                hosts,
-                deployment.listGenerations().getLast() + 1,
-                sourceGeneration,
-                rulesVersion,
-                deployment.loadCluster(sourceGeneration).electionTimeoutMs());
-        builder.provisionNodes(deployment);
-        deployment.saveCluster(cluster);
-        ScrapeTargets.writeFile(deployment);
-        return cluster;
+        return ProvisioningLock.callWithLock(deployment, () -> {
+            var builder = new DeploymentBuilder(deployment, provisioner);
+            ClusterConfig cluster = builder.planCluster(
+                    hosts,
+                    deployment.listGenerations().getLast() + 1,
+                    sourceGeneration,
+                    rulesVersion,
+                    deployment.loadCluster(sourceGeneration).electionTimeoutMs());
+            builder.provisionNodes(deployment);
+            // A failed 'upgrade retire' of an earlier release can have left it.
+            DurableFiles.deleteFile(deployment.getRetiredMarker(cluster.generation()));
+            deployment.saveCluster(cluster);
+            builder.finishNodes(deployment);
+            return cluster;
+        });
     }
 
     /** Adds an archive whose keys are in this directory, and returns its id. */
@@ -129,14 +135,16 @@ public final class DeploymentBuilder {
     }
 
     public static int addArchive(Deployment deployment, String host, Provisioner provisioner) {
-        List<Integer> archiveIds = deployment.listArchiveIds();
-        int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
-        var builder = new DeploymentBuilder(deployment, provisioner);
-        ArchiveConfig archive = builder.planArchive(archiveId, host);
-        builder.provisionNodes(deployment);
-        deployment.saveArchive(archiveId, archive);
-        ScrapeTargets.writeFile(deployment);
-        return archiveId;
+        return ProvisioningLock.callWithLock(deployment, () -> {
+            List<Integer> archiveIds = deployment.listArchiveIds();
+            int archiveId = archiveIds.isEmpty() ? 0 : archiveIds.getLast() + 1;
+            var builder = new DeploymentBuilder(deployment, provisioner);
+            ArchiveConfig archive = builder.planArchive(archiveId, host);
+            builder.provisionNodes(deployment);
+            deployment.saveArchive(archiveId, archive);
+            builder.finishNodes(deployment);
+            return archiveId;
+        });
     }
 
     /** Adds the registry's mirror as a server on {@code host}, or moves it there. */
@@ -145,7 +153,7 @@ public final class DeploymentBuilder {
         MirrorConfig mirror = builder.planMirror(host);
         builder.provisionNodes(deployment);
         TomlFiles.write(MirrorConfig.getFile(deployment), mirror);
-        ScrapeTargets.writeFile(deployment);
+        builder.finishNodes(deployment);
     }
 
     /** Certifies the new TLS keys of existing servers, and revokes their earlier certificates. */
@@ -228,6 +236,14 @@ public final class DeploymentBuilder {
 
     private void provisionNodes(Deployment deployment) {
         hostsByNewNode.forEach((node, host) -> provisioner.provisionNode(deployment, node, host));
+    }
+
+    /** Call it once the configuration names the new servers. */
+    private void finishNodes(Deployment deployment) {
+        for (Node node : hostsByNewNode.keySet()) {
+            DurableFiles.deleteFile(deployment.getKeys(node.getName()).getUnfinishedMarker());
+        }
+        ScrapeTargets.writeFile(deployment);
     }
 
     private static void writeAdministratorKeys(Deployment deployment, SigningKey adminKey) {

@@ -2,16 +2,23 @@ package com.lucerna.exchange.launcher.provision;
 
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.Hosts;
 import com.lucerna.exchange.config.KeyDirectory;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Generates every key in the administrator's directory, for an exchange whose operators all run on this machine. */
 final class LocalProvisioner implements Provisioner {
@@ -39,6 +46,7 @@ final class LocalProvisioner implements Provisioner {
     @Override
     public void provisionNode(Deployment deployment, Node node, String host) {
         KeyDirectory keys = deployment.getKeys(node.getName());
+        startAttempt(deployment, node, keys);
         var tlsKey = CertificateAuthority.TlsKey.generateKey();
         SecretFiles.createPrivateFile(keys.getTlsKeyFile(), tlsKey.privateKey());
         NodeFiles.writeCertificate(deployment, node, host, tlsKey.publicKey());
@@ -49,6 +57,36 @@ final class LocalProvisioner implements Provisioner {
             SecretFiles.writeSecret(
                     keys.getSigningKeyFile(), getSigningKey(node).getSeed());
             NodeFiles.createFirstLog(deployment, node, /* isPreallocated= */ true);
+        }
+    }
+
+    /** Removes what an interrupted command has left. Without the marker, the files may be those of a server that has run. */
+    private static void startAttempt(Deployment deployment, Node node, KeyDirectory keys) {
+        Path dataDirectory = deployment.getDataDirectory(node.getName());
+        if (Files.exists(keys.getUnfinishedMarker())) {
+            Stream.of(keys.path(), dataDirectory)
+                    .flatMap(directory -> listFiles(directory).stream())
+                    .filter(file -> !file.equals(keys.getUnfinishedMarker()))
+                    .forEach(DurableFiles::deleteFile);
+        } else if (Files.exists(keys.getTlsKeyFile())
+                || !listFiles(dataDirectory).isEmpty()) {
+            throw new UserInputException("node=" + node.getName()
+                    + " has files, but no configuration; if it never ran, empty " + keys.path() + " and "
+                    + dataDirectory + ", and repeat the command");
+        }
+        DurableFiles.replaceFile(
+                keys.getUnfinishedMarker(),
+                "A repeat of the interrupted command replaces this server's files.\n",
+                DurableFiles.Access.PUBLIC);
+    }
+
+    private static List<Path> listFiles(Path directory) {
+        try (Stream<Path> children = Files.list(directory)) {
+            return children.filter(Files::isRegularFile).toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot list " + directory, exception);
         }
     }
 

@@ -5,6 +5,7 @@ import com.lucerna.exchange.checkpoint.SignedAnnouncement;
 import com.lucerna.exchange.checkpoint.SigningKey;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
@@ -30,6 +31,8 @@ import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -233,6 +236,7 @@ public final class Upgrade {
             if (decided.isHandedOff() || decided.epoch() < handoffEpoch) {
                 return readAnnouncementRecord(id).announcement();
             }
+            checkNotCancelled(id);
         }
         throw new UserInputException("announcementCount=" + MAX_ANNOUNCEMENT_COUNT + " were aborted: "
                 + getStatus(generation).describe());
@@ -333,6 +337,29 @@ public final class Upgrade {
     }
 
     private void requestAbort(int generation, long announcementId, BooleanSupplier isAborted) {
+        try {
+            DurableFiles.replaceFile(
+                    getCancellationMarker(announcementId),
+                    "The administrator cancelled this announcement, so no running command repeats it.\n",
+                    DurableFiles.Access.PUBLIC);
+        } finally {
+            sendAbort(generation, announcementId, isAborted);
+        }
+    }
+
+    private Path getCancellationMarker(long announcementId) {
+        return deployment.directory().resolve("announcement-" + announcementId + ".cancelled");
+    }
+
+    /** Throws if {@code upgrade abort} has run for an announcement, which the old cluster may also have aborted by itself. */
+    void checkNotCancelled(long announcementId) {
+        if (Files.exists(getCancellationMarker(announcementId))) {
+            throw new UserInputException("the administrator cancelled announcementId=" + announcementId
+                    + "; the old cluster stays active, and the new one keeps following it");
+        }
+    }
+
+    private void sendAbort(int generation, long announcementId, BooleanSupplier isAborted) {
         ClusterConfig blue =
                 deployment.loadCluster(deployment.loadCluster(generation).sourceGeneration());
         try (var _ = new AdminRequestSender(
@@ -381,20 +408,18 @@ public final class Upgrade {
 
     /** Restarts the archives and gateways on this machine under another build, one at a time. */
     public void restartGateways(JavaLauncher launcher) {
-        Node.listArchives(deployment).forEach(archive -> restartNode(archive, launcher));
-        restartGatewaysOnly(launcher);
+        restartNodes(Node.listArchives(deployment), launcher);
+        restartNodes(Node.listGateways(deployment), launcher);
     }
 
-    void restartGatewaysOnly(JavaLauncher launcher) {
-        Node.listGateways(deployment).forEach(gateway -> restartNode(gateway, launcher));
+    void restartNodes(List<Node> nodes, JavaLauncher launcher) {
+        cluster.restartInTurn(nodes, node -> restartNode(node, launcher));
     }
 
     /** Restarts one server on this machine under another build. */
     public void restartNode(Node node, JavaLauncher launcher) {
-        cluster.stopNodes(List.of(node));
         cluster.setLauncher(node, launcher);
-        cluster.startNode(node);
-        cluster.waitUntilReady(List.of(node));
+        cluster.restartNode(node);
     }
 
     private ClusterHistory readHistory() {

@@ -45,21 +45,22 @@ public final class UpgradeCommand implements Subcommand {
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
                 .upgradeOperators(build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
         boolean isEarlierRelease = build.isEarlierRelease();
-        if (cluster.getDeployment().exchange().gateways().size() == 1) {
+        var upgrade = new Upgrade(cluster);
+        if (!isEarlierRelease) {
+            upgrade.restartNodes(Node.listArchives(cluster.getDeployment()), build.createLauncher());
+        }
+        List<Node> gateways = Node.listGateways(cluster.getDeployment());
+        if (gateways.size() == 1) {
             System.out.println("The only gateway keeps its release, because restarting it would interrupt clients.");
         } else {
-            if (isEarlierRelease) {
-                new Upgrade(cluster).restartGatewaysOnly(build.createLauncher());
-            } else {
-                new Upgrade(cluster).restartGateways(build.createLauncher());
-            }
+            upgrade.restartNodes(gateways, build.createLauncher());
             System.out.println("Restarted the gateways.");
         }
         if (isEarlierRelease) {
             System.out.println(
                     "The registry and the archives keep their release, whose files an earlier one cannot read.");
         } else {
-            new Upgrade(cluster).restartNode(Node.REGISTRY, build.createLauncher());
+            upgrade.restartNode(Node.REGISTRY, build.createLauncher());
             System.out.println("Restarted the registry.");
         }
         System.out.println("Generation " + generation + " is active.");

@@ -58,11 +58,15 @@ public final class UpgradeRun {
                         && status.epoch() > 0
                         && upgrade.findPendingAnnouncement().isEmpty());
         long announcementId = upgrade.announceForEarliestEpoch(generation).id();
-        return waitForStatus(
+        boolean isHandedOff = waitForStatus(
                         generation,
                         status -> status.isHandedOff()
                                 || upgrade.getAnnouncementState(announcementId) == ClusterRecord.State.ABORTED)
                 .isHandedOff();
+        if (!isHandedOff) {
+            upgrade.checkNotCancelled(announcementId);
+        }
+        return isHandedOff;
     }
 
     private UpgradeStatus waitForStatus(int generation, Predicate<UpgradeStatus> condition) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DoctorTest {
     private Deployment deployment;
@@ -58,6 +59,14 @@ class DoctorTest {
                         "keys of operator-1-0",
                         "keys of registry",
                         "data disk of registry");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"operator", "log", "snapshot", "gateway", "web", "archive", "registry"})
+    void refusesAnUnknownKeyInEveryTable(String tableName) throws IOException {
+        Files.writeString(deployment.getSettingsFile(), "[" + tableName + "]\nunknown_key = 1\n");
+
+        assertThat(listLocalFailures()).containsExactly("files");
     }
 
     @ParameterizedTest

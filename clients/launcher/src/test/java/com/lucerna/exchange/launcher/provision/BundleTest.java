@@ -8,15 +8,12 @@ import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.MasterSecrets;
-import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
-import com.lucerna.exchange.transport.PemCertificate;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -177,7 +174,6 @@ class BundleTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operations-09", message = "the owner of the TLS key")
     void installationAsRootKeepsTheOwnerOfTheKeys() throws IOException {
         assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change a file's owner");
         int serviceUserId = 65_534;
@@ -193,27 +189,6 @@ class BundleTest {
         assertThat(Files.getAttribute(loadHost("gateway-0").getTlsKeyFile("gateway-0"), "unix:uid"))
                 .as("the owner of the TLS key")
                 .isEqualTo(serviceUserId);
-    }
-
-    /** Operator 1 installs its bundle next, and restarts. Operators 0 and 2 are then the only possible majority. */
-    @Test
-    @ExpectedFailure(bug = "operations-12", message = "the keys that operator 2 accepts from operator 0")
-    void operatorsKeepAMajorityWhileTheyInstallANewKeyInTurn() throws IOException {
-        installBundle("operator-1-0");
-        installBundle("operator-1-2");
-        generateKeys("operator-1-0", "operator-1-0");
-        DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofOperator(1, 0)), provisioner);
-
-        new BundleInstaller(directory.resolve("operator-1-0"), readBundle("operator-1-0"))
-                .installServer(TrustedKeys.collectForCluster(administrator, 1).computeFingerprint());
-
-        String certificate = Files.readString(loadHost("operator-1-0").getCertificateFile("operator-1-0"));
-        assertThat(PinnedKeys.fromDeployment(loadHost("operator-1-2"))
-                        .findKey("operator-1-0")
-                        .orElseThrow())
-                .as("the keys that operator 2 accepts from operator 0")
-                .contains(PinnedKeys.encodeKey(
-                        PemCertificate.parseCertificate(certificate).getPublicKey()));
     }
 
     private void generateKeys(String hostName, String nodeName) {

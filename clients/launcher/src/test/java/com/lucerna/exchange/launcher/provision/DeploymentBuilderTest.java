@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import java.io.IOException;
@@ -45,7 +44,6 @@ class DeploymentBuilderTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operations-03", message = "the generations in use")
     void failedRetirementDoesNotRetireAFutureGeneration(@TempDir Path directory) {
         Deployment deployment = createLocalDeployment(directory);
         var cluster = new LocalCluster(deployment, /* isDetached= */ false);
@@ -57,7 +55,6 @@ class DeploymentBuilderTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operations-04", message = "keys/operator-2-0/tls-key.pem")
     void addsAGenerationAfterAnInterruptedAttempt(@TempDir Path directory) {
         Deployment deployment = createLocalDeployment(directory);
         var delegate = new LocalProvisioner();
@@ -77,13 +74,26 @@ class DeploymentBuilderTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "reports-11", message = "the error for the [registry] table")
     void refusesASettingsTableThatNoServerReads(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("settings.toml"), "[registry]\nfaucet = false\n");
 
         assertThat(catchThrowable(() -> createLocalDeployment(directory)))
                 .as("the error for the [registry] table")
                 .isInstanceOf(UserInputException.class);
+    }
+
+    @Test
+    void keepsTheFilesOfAServerWhoseConfigurationIsLost(@TempDir Path directory) throws IOException {
+        Deployment deployment = createLocalDeployment(directory);
+        addLocalGeneration(deployment, new LocalProvisioner());
+        String signingKey = Files.readString(deployment.getSigningKeyFile("operator-2-0"));
+        Files.delete(deployment.getClusterFile(2));
+
+        assertThatThrownBy(() -> addLocalGeneration(deployment, new LocalProvisioner()))
+                .isInstanceOf(UserInputException.class)
+                .hasMessageContaining("has files, but no configuration");
+
+        assertThat(deployment.getSigningKeyFile("operator-2-0")).content().isEqualTo(signingKey);
     }
 
     private static Deployment createLocalDeployment(Path directory) {

@@ -117,6 +117,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
                     registry.confirmJournal();
                 }
             } else if (backupFile == null) {
+                deployment.checkSettingsTables();
                 serveRegistry(deployment, databaseFile);
             } else if (Files.exists(databaseFile) && !Files.exists(backupFile)) {
                 writeBackup(deployment, databaseFile, backupFile);

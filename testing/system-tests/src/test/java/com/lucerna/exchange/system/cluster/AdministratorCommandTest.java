@@ -2,22 +2,29 @@ package com.lucerna.exchange.system.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.system.settlement.CommandRun;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +54,6 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operations-06", message = "whether the upgrade and the command keep a gateway running")
     void rollingRestartsKeepOneGatewayRunning() {
         cluster.start();
 
@@ -60,6 +66,71 @@ final class AdministratorCommandTest {
         assertThat(List.of(isUpgradeSafe, isCommandSafe))
                 .as("whether the upgrade and the command keep a gateway running")
                 .containsOnly(true);
+    }
+
+    @Test
+    void refusesARestartThatLeavesNoMajorityWithTrustedKeys() {
+        Node replaced = Node.ofOperator(1, 0);
+        cluster.start();
+        Waits.waitUntil(
+                "all operators vote",
+                TestExchange.TIMEOUT,
+                () -> cluster.listOperators().stream()
+                        .allMatch(node -> checkRestart(node).output().contains(" remain")));
+        PinnedKeys pins = PinnedKeys.fromDeployment(deployment);
+
+        DurableFiles.replaceFile(
+                pins.directory().resolve(replaced.getName()),
+                pins.findKey("registry-0-0").orElseThrow(),
+                DurableFiles.Access.PUBLIC);
+
+        assertThat(checkRestart(Node.ofOperator(1, 1)).expectFailure()).contains("only operators=[operator-1-2]");
+        checkRestart(replaced).expectSuccess();
+        cluster.killNode(replaced);
+        cluster.waitForLeader();
+        assertThat(checkRestart(replaced).expectSuccess()).contains("does not vote");
+        checkRestart(cluster.waitForLeader()).expectFailure();
+    }
+
+    private CommandRun checkRestart(Node node) {
+        return CommandRun.runCommand(deployment.directory(), "doctor", "--before-restart", node.getName());
+    }
+
+    @Test
+    void restoreAsRootLeavesFilesOfTheServiceUser() throws IOException {
+        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change a file's owner");
+        int serviceUserId = 65_534;
+        exchange.start();
+        Path backup = directory.resolve("backup");
+        CommandRun.runCommand(
+                        deployment.directory(),
+                        "backup",
+                        cluster.waitForLeader().getName(),
+                        backup)
+                .expectSuccess();
+        cluster.listOperators().forEach(cluster::killNode);
+        Node.listGateways(deployment).forEach(cluster::killNode);
+        for (Path file : listStoppedServersFiles()) {
+            Files.setAttribute(file, "unix:uid", serviceUserId);
+        }
+
+        CommandRun.runCommand(deployment.directory(), "restore", backup, "--accept-loss")
+                .expectSuccess();
+
+        for (Path file : listStoppedServersFiles()) {
+            assertThat(Files.getAttribute(file, "unix:uid"))
+                    .as("the owner of %s", file)
+                    .isEqualTo(serviceUserId);
+        }
+    }
+
+    /** The registry goes on running as root. */
+    private List<Path> listStoppedServersFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(deployment.directory())) {
+            return files.filter(file ->
+                            !deployment.directory().relativize(file).toString().contains("registry"))
+                    .toList();
+        }
     }
 
     /** Kills gateway 1, and returns whether {@code restart} keeps gateway 0 or starts gateway 1 before replacing it. */

@@ -6,7 +6,6 @@ import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
@@ -31,7 +30,6 @@ final class UpgradeCommandTest {
     Path directory;
 
     @Test
-    @ExpectedFailure(bug = "operations-07", message = "the announcement after the abort")
     void endsAfterTheAdministratorAborts() {
         try (var exchange = new TestExchange(directory, EPOCH_LENGTH_MS)) {
             LocalCluster cluster = exchange.start().getCluster();
@@ -71,7 +69,6 @@ final class UpgradeCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-money-04", message = "the archive's process id after the upgrade")
     void restartsTheArchiveOfADeploymentWithOneGateway() {
         Deployment deployment =
                 DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, EPOCH_LENGTH_MS));
