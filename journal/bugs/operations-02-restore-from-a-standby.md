@@ -9,8 +9,8 @@ The command took its targets from the generation of the source's directory. It n
 end of the source. If they differ, as for a standby or a retired operator, it builds the active cluster's files by replay, as
 it does for an archive. It refuses a target cluster that the launcher has retired.
 
-Cost: such a source is replayed three times. Entries before the latest registered checkpoint are not copied from it, so an archive that
-lags behind that checkpoint gets a hole.
+Cost: such a source is replayed three times. At first the entries before the latest registered checkpoint were not copied from it, which was
+[new-ops-11](new-ops-11-archive-gap-after-restore-from-a-standby.md).
 
 A restore of only a majority had stopped working when recovery began to need evidence: the gateways' emptied directories were no
 witnesses. The command now leaves a marker there, which says what is true: the gateway has released nothing in the new history.

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.launcher.command;
 
+import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DeploymentOption;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.settlement.HttpRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,10 +57,7 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
         HttpRegistry.createClient(deployment)
                 .findLatestCheckpoint()
                 .map(CheckpointCertificate::checkpoint)
-                .filter(checkpoint ->
-                        waitingOperators.stream().anyMatch(node -> node.generation() == checkpoint.generation()))
-                .ifPresent(
-                        checkpoint -> checkEpochIsHeld(checkpoint.generation(), checkpoint.epoch(), initialStatuses));
+                .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
         String waitingNames =
                 String.join(", ", waitingOperators.stream().map(Node::getName).toList());
         if (!isLossAccepted) {
@@ -82,21 +81,37 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
         System.out.println("declared " + serverName + " lost for the present recovery of " + waitingNames);
     }
 
-    /** A majority saved the registered snapshot, so a majority without it has a disk that was put back. */
-    static void checkEpochIsHeld(int generation, long registeredEpoch, Map<Node, JsonNode> statuses) {
-        long heldEpoch = statuses.entrySet().stream()
-                .filter(entry -> entry.getKey().generation() == generation)
-                // Not certifiedEpoch: an operator takes the latest certificate from the registry.
-                .mapToLong(entry ->
-                        entry.getValue().path("snapshots").path("savedEpoch").asLong(0))
-                .max()
-                .orElse(0);
-        if (heldEpoch < registeredEpoch) {
-            throw new UserInputException("the running operators hold epoch=" + heldEpoch
-                    + ", before the registered checkpoint of epoch=" + registeredEpoch
-                    + ", against which withdrawals may have been paid; start the missing operator, or run "
-                    + "'lucerna restore' with an archive or a later backup");
+    /**
+     * A majority saved the registered snapshot, so a majority without it has a disk that was put back. Only the operators
+     * that wait continue the log, each from the state that it has loaded. Those of another generation need no check: an
+     * earlier one retires, and a later one trades only after a COMMIT entry that follows {@code registered}.
+     */
+    static void checkEpochIsHeld(Checkpoint registered, List<Node> waitingOperators, Map<Node, JsonNode> statuses) {
+        List<Node> continuingOperators = waitingOperators.stream()
+                .filter(node -> node.generation() == registered.generation())
+                .toList();
+        if (continuingOperators.isEmpty()
+                || continuingOperators.stream()
+                        .map(node -> Objects.requireNonNull(statuses.get(node)).path("execution"))
+                        .anyMatch(execution -> execution.path("isLoaded").asBoolean(false)
+                                && execution.path("position").asLong(0) >= registered.inputPosition())) {
+            return;
         }
+        List<String> holderNames = statuses.entrySet().stream()
+                .filter(entry -> entry.getKey().generation() == registered.generation())
+                // Not certifiedEpoch: an operator takes the latest certificate from the registry.
+                .filter(entry ->
+                        entry.getValue().path("snapshots").path("savedEpoch").asLong(0) >= registered.epoch())
+                .map(entry -> entry.getKey().getName())
+                .sorted()
+                .toList();
+        throw new UserInputException("no waiting operator has loaded the registered checkpoint of epoch="
+                + registered.epoch() + ", against which withdrawals may have been paid; "
+                + (holderNames.isEmpty()
+                        ? "start the missing operator"
+                        : "restart the waiting operators, so that they load it from "
+                                + String.join(" or ", holderNames))
+                + ", or run 'lucerna restore' with an archive or a later backup");
     }
 
     private List<Node> listWaitingOperators(Map<Node, JsonNode> statuses) {

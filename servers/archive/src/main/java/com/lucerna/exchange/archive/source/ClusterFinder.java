@@ -2,6 +2,7 @@ package com.lucerna.exchange.archive.source;
 
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
@@ -12,8 +13,10 @@ import com.lucerna.exchange.settlement.RegistryException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,7 @@ public final class ClusterFinder {
     private volatile NavigableMap<Integer, ClusterDescription> clusters = new TreeMap<>();
     private volatile @Nullable CheckpointCertificate latestCertificate;
     private volatile long historyId;
+    private final Map<Integer, Integer> sourceGenerations = new ConcurrentHashMap<>();
 
     public ClusterFinder(Deployment deployment, Registry registry) {
         this.deployment = deployment;
@@ -43,6 +47,12 @@ public final class ClusterFinder {
         } catch (RegistryException e) {
             LOGGER.debug("keeping the last known clusters: {}", e.getMessage());
         }
+        int confirmedGeneration = 0;
+        for (ClusterRecord record : records) {
+            int generation = record.announcement().cluster().generation();
+            sourceGenerations.put(generation, confirmedGeneration);
+            confirmedGeneration = record.state() == ClusterRecord.State.CONFIRMED ? generation : confirmedGeneration;
+        }
         var found = new TreeMap<>(clusters);
         records.forEach(record -> found.put(
                 record.announcement().cluster().generation(),
@@ -50,7 +60,9 @@ public final class ClusterFinder {
         try {
             historyId = ExchangeHistory.loadHistory(deployment).historyId();
             for (int generation : deployment.listGenerations()) {
-                found.put(generation, DeploymentIdentities.describeCluster(deployment.loadCluster(generation)));
+                ClusterConfig cluster = deployment.loadCluster(generation);
+                found.put(generation, DeploymentIdentities.describeCluster(cluster));
+                sourceGenerations.put(generation, cluster.sourceGeneration());
             }
         } catch (UserInputException | UncheckedIOException e) {
             LOGGER.warn("cannot read the cluster files: {}", e.getMessage());
@@ -64,6 +76,11 @@ public final class ClusterFinder {
 
     long getHistoryId() {
         return historyId;
+    }
+
+    /** Returns the generation from which {@code generation} takes over, or 0 if none is known. */
+    int getSourceGeneration(int generation) {
+        return sourceGenerations.getOrDefault(generation, 0);
     }
 
     public Collection<ClusterDescription> listClustersFrom(int generation) {

@@ -44,6 +44,11 @@ final class EntryMerger {
 
     private boolean isPrefixCommon;
 
+    /** The registry's last answer, and the highest position that it considered, or 0. */
+    private long confirmedPosition;
+
+    private long comparedPosition;
+
     EntryMerger(ArchivedLog log, LogWriter writer, HistoryCheck history) {
         this.history = history;
         repairPosition = writer.getDamagedPosition();
@@ -68,16 +73,39 @@ final class EntryMerger {
         isPrefixCommon = conflictPosition == 1;
     }
 
+    /**
+     * Returns the position after the last entry that a registered checkpoint confirms, where a stream needs no entry to
+     * compare. Returns nothing while the registry has not answered.
+     */
+    OptionalLong pollConfirmedStart() {
+        long doubtfulPosition = conflictPosition != 0 ? conflictPosition : repairPosition;
+        long maxPosition = doubtfulPosition != 0 ? doubtfulPosition - 1 : log.getLastPosition();
+        if (maxPosition != comparedPosition) {
+            OptionalLong answer = history.pollConfirmedPosition(maxPosition);
+            if (answer.isEmpty()) {
+                return answer;
+            }
+            confirmedPosition = answer.getAsLong();
+            comparedPosition = maxPosition;
+        }
+        return OptionalLong.of(confirmedPosition + 1);
+    }
+
+    /** Starts a stream at {@link #pollConfirmedStart}. */
+    void startConfirmedStream() {
+        isPrefixCommon = true;
+    }
+
     /** Returns whether a stream may start. Before that, it removes the entries that may belong to a replaced history. */
     boolean prepareStream() throws IOException {
         if (unconfirmedPosition < 0) {
             return true;
         }
-        OptionalLong confirmedPosition = history.pollConfirmedPosition(unconfirmedPosition);
-        if (confirmedPosition.isEmpty()) {
+        OptionalLong answer = history.pollConfirmedPosition(unconfirmedPosition);
+        if (answer.isEmpty()) {
             return false;
         }
-        resumePosition = confirmedPosition.getAsLong() + 1;
+        resumePosition = answer.getAsLong() + 1;
         if (resumePosition <= log.getLastPosition()) {
             abandonEntries(resumePosition);
         }
@@ -96,6 +124,8 @@ final class EntryMerger {
         writer.truncateLog(position);
         cursor.close();
         cursor = new LogCursor(log);
+        confirmedPosition = 0;
+        comparedPosition = 0;
         endRepair();
     }
 

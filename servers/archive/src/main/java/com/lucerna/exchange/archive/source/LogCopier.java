@@ -24,9 +24,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,9 @@ public final class LogCopier implements Agent {
     private long lastSourceNs;
     private long nextSyncNs;
 
+    /** Whether the wait for unreachable operators has timed out since the last merged entry. A search takes several steps. */
+    private boolean isHoleTimeoutExpired;
+
     /** The highest position that any operator had verified at {@link #lastCurrentNs}. */
     private long expectedPosition;
 
@@ -82,6 +87,28 @@ public final class LogCopier implements Agent {
             ArchiveSettings settings,
             LongSupplier expiryTimeSupplier,
             Runnable wakeReader) {
+        this(
+                log,
+                writer,
+                clusters,
+                network,
+                clock,
+                settings,
+                expiryTimeSupplier,
+                wakeReader,
+                new CheckpointHistoryCheck(log, clusters.getRegistry(), clusters::getHistoryId));
+    }
+
+    LogCopier(
+            ArchivedLog log,
+            LogWriter writer,
+            ClusterFinder clusters,
+            Network network,
+            NanoClock clock,
+            ArchiveSettings settings,
+            LongSupplier expiryTimeSupplier,
+            Runnable wakeReader,
+            HistoryCheck history) {
         this.expiryTimeSupplier = expiryTimeSupplier;
         this.log = log;
         this.writer = writer;
@@ -90,8 +117,7 @@ public final class LogCopier implements Agent {
         this.clock = clock;
         this.wakeReader = wakeReader;
         holeTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.holeTimeoutMs());
-        merger = new EntryMerger(
-                log, writer, new CheckpointHistoryCheck(log, clusters.getRegistry(), clusters::getHistoryId));
+        merger = new EntryMerger(log, writer, history);
         try (var cursor = new LogCursor(log)) {
             LogEntry last = cursor.readEntry(log.getLastPosition());
             lastGeneration = last == null ? 0 : last.getGeneration();
@@ -124,7 +150,7 @@ public final class LogCopier implements Agent {
     /** The cluster before the present one is told too, because it raises an alarm until its last entry is archived. */
     private void maintainSources(long nowNs) {
         Set<SourceKey> keys = new LinkedHashSet<>();
-        for (ClusterDescription cluster : clusters.listClustersFrom(lastGeneration - 1)) {
+        for (ClusterDescription cluster : clusters.listClustersFrom(clusters.getSourceGeneration(lastGeneration))) {
             cluster.members().forEach(member -> keys.add(new SourceKey(cluster.generation(), member)));
         }
         keys.forEach(key -> sources.computeIfAbsent(
@@ -193,21 +219,34 @@ public final class LogCopier implements Agent {
         stopStream();
         List<LogSource> candidates =
                 sources.values().stream().filter(this::hasNewEntries).toList();
-        LogSource best = rotation.selectSource(
-                candidates.stream()
-                        .filter(each -> each.prunedPosition < merger.getStartPosition(each.verifiedPosition))
-                        .toList(),
-                Comparator.<LogSource, Boolean>comparing(each -> each.equals(previous))
-                        .thenComparing(each -> each.isLeader)
-                        .thenComparingInt(LogSource::getGeneration)
-                        .thenComparingLong(each -> -each.verifiedPosition));
-        if (best != null) {
-            startStream(best, nowNs);
-        } else if (candidates.isEmpty()) {
+        if (candidates.isEmpty()) {
             lastSourceNs = nowNs;
-        } else if (sources.values().stream()
-                        .allMatch(each -> each.verifiedPosition > 0 || each.getGeneration() < lastGeneration)
-                || nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs)) {
+            isHoleTimeoutExpired = false;
+            return;
+        }
+        LogSource best = selectSource(
+                candidates, each -> each.prunedPosition < merger.getStartPosition(each.verifiedPosition), previous);
+        if (best != null) {
+            merger.startStream();
+            startStream(best, merger.getStartPosition(best.verifiedPosition), nowNs);
+            return;
+        }
+        OptionalLong confirmedStart = merger.pollConfirmedStart();
+        long startPosition = confirmedStart.orElse(0);
+        best = selectSource(
+                candidates,
+                each -> each.prunedPosition < startPosition && startPosition <= each.verifiedPosition,
+                previous);
+        if (best != null) {
+            merger.startConfirmedStream();
+            startStream(best, startPosition, nowNs);
+            return;
+        }
+        isHoleTimeoutExpired |=
+                nowNs - lastSourceNs > (log.getLastPosition() == 0 ? FIRST_START_TIMEOUT_NS : holeTimeoutNs);
+        boolean isEveryOperatorReachable = sources.values().stream()
+                .allMatch(each -> each.verifiedPosition > 0 || each.getGeneration() < lastGeneration);
+        if (isHoleTimeoutExpired || (isEveryOperatorReachable && confirmedStart.isPresent())) {
             CheckpointCertificate certificate = clusters.getLatestCertificate();
             merger.skipPrunedPosition(
                     merger.getStartPosition(candidates.getFirst().verifiedPosition),
@@ -215,10 +254,19 @@ public final class LogCopier implements Agent {
         }
     }
 
-    private void startStream(LogSource selected, long nowNs) {
+    private @Nullable LogSource selectSource(
+            List<LogSource> candidates, Predicate<LogSource> hasStartEntry, @Nullable LogSource previous) {
+        return rotation.selectSource(
+                candidates.stream().filter(hasStartEntry).toList(),
+                Comparator.<LogSource, Boolean>comparing(each -> each.equals(previous))
+                        .thenComparing(each -> each.isLeader)
+                        .thenComparingInt(LogSource::getGeneration)
+                        .thenComparingLong(each -> -each.verifiedPosition));
+    }
+
+    private void startStream(LogSource selected, long startPosition, long nowNs) {
         source = selected;
-        merger.startStream();
-        nextPosition = merger.getStartPosition(selected.verifiedPosition);
+        nextPosition = startPosition;
         receivedBytes = 0;
         grantedBytes = WINDOW_BYTES;
         expectedPosition = 0;
@@ -275,6 +323,7 @@ public final class LogCopier implements Agent {
                 if (!merger.mergeEntry(entry)) {
                     return false;
                 }
+                isHoleTimeoutExpired = false;
                 lastGeneration = entry.getGeneration();
                 receivedBytes += entry.getLength();
                 nextPosition++;

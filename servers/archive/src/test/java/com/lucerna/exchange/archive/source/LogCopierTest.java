@@ -9,7 +9,6 @@ import com.lucerna.exchange.archive.log.TestEntries;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeConfig;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.state.EntryKind;
@@ -17,7 +16,6 @@ import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.sbe.ExportRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.ExportedEntriesEncoder;
-import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.SourceStatusEncoder;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -34,8 +32,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Clusters of three mock operators, of which operator 0 leads. Only one operator answers export requests. */
+/** Clusters of three mock operators, of which operator 0 leads. Only {@link #exportingPort}, if set, answers export requests. */
 class LogCopierTest {
     private static final long ARCHIVED_POSITION = 10;
     private static final long LAST_POSITION = 20;
@@ -58,6 +58,10 @@ class LogCopierTest {
     private long nowMs;
     private int exportingPort;
     private long replyDelayMs;
+    private int unreachablePort;
+    private long prunedPosition;
+    private long forkPosition = Long.MAX_VALUE;
+    private long confirmedPosition;
 
     @ParameterizedTest(name = "generation={0} operatorId={1} replyDelayMs={2}")
     @CsvSource({"2, 2, 0", "2, 0, 0", "1, 0, 0", "2, 1, 3000"})
@@ -77,7 +81,6 @@ class LogCopierTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "handoff-03", message = "the ports of the operators that get reports")
     void reportsToTheSourceClusterAcrossAnAbandonedGeneration() throws IOException {
         var log = new ArchivedLog(Files.createDirectory(directory.resolve("log")));
         try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
@@ -96,6 +99,40 @@ class LogCopierTest {
                 .contains(getPeerPort(1, 0));
     }
 
+    /**
+     * After {@code declare-lost} or a restore, the operators' logs start after a checkpoint, and one operator stays down.
+     * Without a confirmed entry, the search for the last common one waits for that operator once, for 30 s.
+     */
+    @ParameterizedTest(name = "prunedPosition={0} forkPosition={1} confirmedPosition={2}")
+    @CsvSource({"7, 8, 7, 5000", "4, 5, 4, 5000", "6, 8, 6, 5000", "10, 11, 10, 5000", "6, 8, 0, 35000"})
+    void followsAPrunedLogWhileAnOperatorIsUnreachable(long pruned, long fork, long confirmed, long timeoutMs)
+            throws IOException {
+        prunedPosition = pruned;
+        forkPosition = fork;
+        confirmedPosition = confirmed;
+        unreachablePort = getPeerPort(1, 0);
+        var log = new ArchivedLog(Files.createDirectory(directory.resolve("log")));
+        try (var writer = new LogWriter(log, 1 << 20, Runnable::run)) {
+            TestEntries.appendEntries(writer, 1, ARCHIVED_POSITION);
+            writer.startSync();
+            LogCopier copier = createCopier(log, writer, 1);
+
+            for (; nowMs < timeoutMs && log.getLastPosition() < LAST_POSITION; nowMs += 10) {
+                copier.doWork();
+            }
+            writer.startSync();
+        }
+
+        assertThat(TestEntries.readHistoryNumbers(log))
+                .isEqualTo(LongStream.rangeClosed(1, LAST_POSITION)
+                        .mapToObj(this::getHistoryNumber)
+                        .toList());
+    }
+
+    private long getHistoryNumber(long position) {
+        return position < forkPosition ? 1 : 2;
+    }
+
     private LogCopier createCopier(ArchivedLog log, LogWriter writer, int generationCount) {
         return new LogCopier(
                 log,
@@ -105,7 +142,13 @@ class LogCopierTest {
                 () -> TimeUnit.MILLISECONDS.toNanos(nowMs),
                 ArchiveSettings.DEFAULTS,
                 () -> 0,
-                () -> {});
+                () -> {},
+                createProxy(HistoryCheck.class, (_, method, arguments) -> switch (method.getName()) {
+                    case "isReplaced" -> false;
+                    case "pollConfirmedPosition" ->
+                        OptionalLong.of(confirmedPosition <= (long) arguments[0] ? confirmedPosition : 0);
+                    default -> null;
+                }));
     }
 
     private static int getPeerPort(int generation, int operatorId) {
@@ -201,6 +244,9 @@ class LogCopierTest {
         }
 
         void sendStatus() {
+            if (port == unreachablePort) {
+                return;
+            }
             long position = port / 100 == 1 && exportingPort / 100 == 2 ? ARCHIVED_POSITION + 1 : LAST_POSITION;
             var writer = new FrameWriter();
             writer.send(
@@ -214,7 +260,8 @@ class LogCopierTest {
 
         private boolean scheduleReply(DirectBuffer buffer) {
             Frame frame = new Frame().wrap(buffer, 0, buffer.capacity());
-            if (port != exportingPort || frame.getTemplateId() != ExportRequestDecoder.TEMPLATE_ID) {
+            if ((exportingPort != 0 && port != exportingPort)
+                    || frame.getTemplateId() != ExportRequestDecoder.TEMPLATE_ID) {
                 return false;
             }
             ExportRequestDecoder request = frame.decode(new ExportRequestDecoder());
@@ -224,9 +271,10 @@ class LogCopierTest {
 
         private void sendEntries(ExportRequestDecoder request) {
             var frame = new DataFrameBuilder<>(new ExportedEntriesEncoder());
-            frame.getEncoder().streamId(request.streamId()).isPruned(Flag.NO);
-            for (long position = request.fromPosition(); position <= LAST_POSITION; position++) {
-                LogEntry entry = TestEntries.createEntry(position, 1);
+            boolean isPruned = request.fromPosition() <= prunedPosition;
+            frame.getEncoder().streamId(request.streamId()).isPruned(FrameWriter.toFlag(isPruned));
+            for (long position = request.fromPosition(); !isPruned && position <= LAST_POSITION; position++) {
+                LogEntry entry = TestEntries.createEntry(position, getHistoryNumber(position));
                 frame.appendInt(entry.getLength());
                 frame.appendBytes(entry.getBuffer(), entry.getOffset(), entry.getLength());
             }

@@ -78,8 +78,18 @@ final class RecordedHistory implements ReplaySource {
     }
 
     @Override
-    public Entries openEntries() {
+    public EntryCursor openEntries() {
         return new EntryCursor(log, getStartAddress().index());
+    }
+
+    @Override
+    public Entries openRetainedEntries() {
+        return new EntryCursor(log, getCopyAddress().index());
+    }
+
+    /** Returns the address of the entry that {@code cursor} has read last. */
+    LogAddress getAddress(EntryCursor cursor) {
+        return new LogAddress(cluster.generation(), cursor.getIndex(), log.findTerm(cursor.getIndex()));
     }
 
     @Override
@@ -135,10 +145,12 @@ final class RecordedHistory implements ReplaySource {
                         .equals(Optional.of(snapshot.manifest().getCheckpoint())))
                 .filter(snapshot -> getOwnAddress(snapshot).index() >= log.getBaseIndex()
                         && snapshot.manifest().getCheckpoint().inputPosition() >= minPosition)
+                .filter(snapshot -> startEpoch != null || snapshot.verifyChunks())
                 .findFirst()
                 .orElseThrow(() -> new UserInputException(location.name() + " has no majority-signed snapshot"
                         + (startEpoch == null ? "" : " of epoch=" + startEpoch)
-                        + " that its log continues: the log starts after index=" + log.getBaseIndex()));
+                        + " that is intact and that its log continues: the log starts after index="
+                        + log.getBaseIndex()));
     }
 
     /** A snapshot from the previous cluster precedes all of this cluster's log. */

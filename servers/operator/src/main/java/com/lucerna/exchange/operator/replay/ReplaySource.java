@@ -63,6 +63,11 @@ public interface ReplaySource extends AutoCloseable {
     /** Returns the entries after the start state. */
     Entries openEntries();
 
+    /** As {@link #openEntries}, preceded by the earlier entries that an operator has kept. Their positions may skip. */
+    default Entries openRetainedEntries() {
+        return openEntries();
+    }
+
     /** Returns the checkpoint of {@code epoch} if the source holds its certificate. */
     default Optional<Checkpoint> findCertifiedCheckpoint(long epoch) {
         return findCertificate(epoch).map(CheckpointCertificate::checkpoint);

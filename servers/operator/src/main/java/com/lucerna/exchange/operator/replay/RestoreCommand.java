@@ -84,7 +84,7 @@ public final class RestoreCommand extends OfflineCommand {
         DataLocation location = DataLocation.resolveSource(deployment, source);
         Replayer.Report report = verifyHistory(deployment, location, out);
         if (report.state().getGeneration() == location.generation()) {
-            restoreFiles(deployment, location, report, out);
+            restoreFiles(deployment, location, report, registered, out);
         } else {
             // The log of a standby or a retired operator has the active cluster's entries at other indexes.
             restoreEntries(deployment, new RecordedHistory(deployment, location, null), registered, out);
@@ -108,11 +108,16 @@ public final class RestoreCommand extends OfflineCommand {
             reportDamage(entries, out);
             DataLocation backup =
                     BackupBuilder.buildBackup(entries, registered, scratch.getPath(), loadLogSettings(deployment));
-            restoreFiles(deployment, backup, verifyHistory(deployment, backup, out), out);
+            restoreFiles(deployment, backup, verifyHistory(deployment, backup, out), registered, out);
         }
     }
 
-    private void restoreFiles(Deployment deployment, DataLocation location, Replayer.Report report, PrintWriter out) {
+    private void restoreFiles(
+            Deployment deployment,
+            DataLocation location,
+            Replayer.Report report,
+            @Nullable CheckpointCertificate registered,
+            PrintWriter out) {
         ClusterConfig cluster = deployment.loadCluster(location.generation());
         List<Integer> targetIds = operatorIds.isEmpty()
                 ? IntStream.range(0, cluster.operators().size()).boxed().toList()
@@ -154,7 +159,7 @@ public final class RestoreCommand extends OfflineCommand {
                 Math.max(previous.firstKeyId(), report.maxKeyId() + 1) + SKIPPED_ID_COUNT);
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
-                    .stageServers(location, targetIds, report.verifiedEpoch());
+                    .stageServers(location, targetIds, report.verifiedEpoch(), registered);
             finishRestore(transaction, transaction.commitRestore(formatArguments(), summary, history), out);
         }
     }

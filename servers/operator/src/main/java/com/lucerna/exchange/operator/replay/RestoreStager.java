@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.replay;
 
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
@@ -10,7 +11,9 @@ import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files with which each server on this host starts the new history. */
 final class RestoreStager {
@@ -30,23 +33,47 @@ final class RestoreStager {
      * Stages the history of {@code source} for {@code operatorIds} of its generation.
      *
      * @param verifiedEpoch the last registered epoch that {@code source} reproduces
+     * @param registered the latest registered checkpoint, or null if there is none
      */
-    void stageServers(DataLocation source, List<Integer> operatorIds, long verifiedEpoch) {
+    void stageServers(
+            DataLocation source,
+            List<Integer> operatorIds,
+            long verifiedEpoch,
+            @Nullable CheckpointCertificate registered) {
         for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
             stageGateway(Deployment.getGatewayName(index), source.generation());
         }
         ClusterConfig cluster = deployment.loadCluster(source.generation());
         try (var history = new RecordedHistory(deployment, source, null)) {
+            List<DataLocation> targets = new ArrayList<>();
             for (int operatorId : operatorIds) {
                 DirectoryOwner owner = describeOwner(cluster, operatorId);
-                HistoryCopier.copyHistory(
-                        history, stageOperator(owner, cluster), owner.formatOwnerId(), settings, verifiedEpoch);
+                targets.add(stageOperator(owner, cluster));
+                HistoryCopier.copyHistory(history, targets.getLast(), owner.formatOwnerId(), settings, verifiedEpoch);
+            }
+            long startEpoch =
+                    history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L);
+            if (registered != null && registered.checkpoint().epoch() > startEpoch) {
+                stageRegisteredSnapshot(history, registered, targets);
             }
         }
         deployment.listGenerations().stream()
                 .filter(generation -> generation > source.generation())
                 .map(deployment::loadCluster)
                 .forEach(this::stageStandby);
+    }
+
+    /** A majority holds the registered snapshot after a restore too, which {@code declare-lost} relies on. */
+    private static void stageRegisteredSnapshot(
+            RecordedHistory history, CheckpointCertificate registered, List<DataLocation> targets) {
+        BackupBuilder.writeRegisteredSnapshot(history, registered, targets.getFirst());
+        StoredSnapshot snapshot = StoredSnapshot.listSnapshots(
+                        targets.getFirst().snapshotDirectory())
+                .getLast();
+        for (DataLocation target : targets.subList(1, targets.size())) {
+            snapshot.copySnapshot(target.snapshotDirectory());
+            target.openSnapshotFiles().writeCertificate(registered);
+        }
     }
 
     /** A gateway's saved watermark would make it stop the cluster that no longer has what it released. */

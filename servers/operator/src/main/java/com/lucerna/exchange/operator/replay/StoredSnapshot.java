@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.replay;
 
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.OperatorNode;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
@@ -10,6 +11,7 @@ import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
 import com.lucerna.exchange.volume.DirectVolume;
 import com.lucerna.exchange.volume.VolumeFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.agrona.ExpandableArrayBuffer;
+import org.slf4j.LoggerFactory;
 
 /** A snapshot's files, read offline. */
 record StoredSnapshot(Path directory, String baseName, SnapshotManifest manifest) {
@@ -52,6 +55,18 @@ record StoredSnapshot(Path directory, String baseName, SnapshotManifest manifest
     /** Reads and verifies {@code chunks} of the manifest. The buffer is valid only during each call of the consumer. */
     void readChunks(List<ChunkDescriptor> chunks, BiConsumer<ChunkDescriptor, ExpandableArrayBuffer> consumer) {
         ChunkReader.readChunks(new DirectVolume(directory), baseName + SnapshotFiles.CHUNKS, chunks, consumer);
+    }
+
+    /** Returns whether every chunk is readable and has its hash, and logs the reason if not. */
+    boolean verifyChunks() {
+        try {
+            readChunks(manifest.chunks(), (_, _) -> {});
+            return true;
+        } catch (UserInputException | UncheckedIOException e) {
+            LoggerFactory.getLogger(StoredSnapshot.class)
+                    .warn("skipping the snapshot of epoch={}: {}", getEpoch(), e.getMessage());
+            return false;
+        }
     }
 
     RestoredEpoch loadState() {

@@ -3,12 +3,14 @@ package com.lucerna.exchange.operator.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
+import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
     private static final ExchangeHistory HISTORY = new ExchangeHistory(1, 7, 1000, 10, 10);
@@ -89,7 +93,55 @@ class RestoreTest {
             DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(1), directory.resolve("backup"));
             assertThat(backup.openSnapshotFiles().listEpochs(SnapshotFiles.MANIFEST))
                     .containsExactly(3L);
-            assertThat(RecordedExchange.listPositions(backup)).containsExactly(4L, 5L);
+            assertThat(RecordedExchange.listPositions(backup)).isEqualTo(POSITIONS);
+        }
+    }
+
+    /** A standby or a retired operator is restored in this way. */
+    @ParameterizedTest(name = "registeredEpoch={0}")
+    @ValueSource(longs = {3, 4, 5})
+    void rebuiltFilesKeepTheLogBeforeTheRegisteredCheckpoint(long registeredEpoch) {
+        DataLocation backup;
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            backup = exchange.buildBackup(history, exchange.certifyEpoch(registeredEpoch), directory.resolve("backup"));
+        }
+
+        assertThat(RecordedExchange.listPositions(backup)).isEqualTo(POSITIONS);
+        try (var history = new RecordedHistory(exchange.deployment, backup, null)) {
+            assertThat(history.getStartAddress()).isEqualTo(new LogAddress(1, registeredEpoch, 1));
+            assertThat(history.getCopyAddress()).isEqualTo(new LogAddress(1, 1, 1));
+        }
+    }
+
+    @Test
+    void writesTheRegisteredSnapshotForEveryOperator() {
+        CheckpointCertificate registered = exchange.certifyEpoch(4);
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            new RestoreStager(exchange.deployment, transaction, HISTORY.historyId())
+                    .stageServers(source, List.of(0, 1), 4, registered);
+            transaction.finishRestore(transaction.commitRestore("operator-1-0", "", HISTORY));
+        }
+
+        for (String name : List.of("operator-1-0", "operator-1-1")) {
+            DataLocation operator = DataLocation.resolveSource(exchange.deployment, name);
+            assertThat(RecordedExchange.listPositions(operator)).isEqualTo(POSITIONS);
+            try (var history = new RecordedHistory(exchange.deployment, operator, 4L)) {
+                assertThat(history.findStartCheckpoint()).hasValue(registered.checkpoint());
+                assertThat(history.getStartAddress()).isEqualTo(new LogAddress(1, 4, 1));
+            }
+        }
+    }
+
+    @Test
+    void startsFromALaterSnapshotIfTheOldestIsDamaged(@TempDir Path otherDirectory) throws IOException {
+        var otherExchange = new RecordedExchange(otherDirectory);
+        DataLocation operator = otherExchange.writeOperator(1, 5, 3, 4);
+        Path chunks = operator.snapshotDirectory().resolve("epoch-0000000003.chunks");
+        Files.write(chunks, new byte[(int) Files.size(chunks)]);
+
+        try (var history = new RecordedHistory(otherExchange.deployment, operator, null)) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(4L);
         }
     }
 
@@ -115,7 +167,7 @@ class RestoreTest {
         try (var transaction = new RestoreTransaction(deployment)) {
             transaction.finishRestore(PendingRestore.findRestore(deployment).orElseGet(() -> {
                 new RestoreStager(deployment, transaction, HISTORY.historyId())
-                        .stageServers(DataLocation.resolveSource(deployment, "operator-1-0"), List.of(0), 3);
+                        .stageServers(DataLocation.resolveSource(deployment, "operator-1-0"), List.of(0), 3, null);
                 return transaction.commitRestore("operator-1-0", "first\n\"second\" \\", HISTORY);
             }));
         }
