@@ -129,6 +129,7 @@
   <sbe:message name="LossDeclaration" id="189" sinceVersion="3">
     <field name="operatorId" id="1" type="int32" description="Of the receiver's cluster, or -1"/>
     <field name="gatewayIndex" id="2" type="int32" description="Or -1"/>
+    <field name="areArchivesLost" id="3" type="Flag" description="The receiver stops keeping its log for archives, until one is current"/>
   </sbe:message>
 
   <!-- ===== Feed port: ShardHello, OperatorStatus, LinkQuery and LinkReply too ===== -->
@@ -212,6 +213,8 @@
     <field name="reachedShardCount" id="30" type="OptionalInt32" sinceVersion="2" description="As in PeerStatus"/>
     <field name="noticeTerm" id="40" type="OptionalInt64" sinceVersion="3"/>
     <field name="noticeIndex" id="41" type="OptionalInt64" sinceVersion="3" description="Unless 0, the receiver sends its shards a CommitNotice of this entry of the sender's log"/>
+    <field name="archiveFirstPosition" id="42" type="OptionalInt64" sinceVersion="3" description="The highest firstPosition of an ArchiveReport that the sender counts, or 0 if it knows none"/>
+    <field name="archiveContinuousPosition" id="43" type="OptionalInt64" sinceVersion="3" description="Likewise for continuousPosition"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady

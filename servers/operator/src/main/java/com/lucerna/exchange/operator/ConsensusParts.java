@@ -128,8 +128,15 @@ final class ConsensusParts {
         witnesses = new CommitWitnesses(spec, raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
         fitness = new FitnessMonitor(spec, raft, gateways, appender::getDoneBytes, clock.nanoTime());
-        orderPort =
-                new OrderPort(spec, raft, sequencer, witnesses, gateways, coordinator::requestAbort, clock.nanoTime());
+        orderPort = new OrderPort(
+                spec,
+                raft,
+                sequencer,
+                witnesses,
+                gateways,
+                coordinator::requestAbort,
+                candidates.getArchivePin()::declareArchivesLost,
+                clock.nanoTime());
         candidateHealth = new CandidateHealth(spec, raft, replica, restorer, snapshots, logSpace, clock.nanoTime());
         importer = spec.sourceCluster() == null
                 ? null
@@ -144,7 +151,8 @@ final class ConsensusParts {
                         snapshots,
                         gateways,
                         candidateHealth,
-                        orderPort);
+                        orderPort,
+                        candidates.getArchivePin());
         commitSender = new CommitSender(spec, signingKey, raft, replica, witnesses, candidates, orderPort);
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));

@@ -20,7 +20,10 @@ final class LogPruner {
         this.isLogSpaceLow = isLogSpaceLow;
     }
 
-    /** Prunes behind a checkpoint that a majority holds, except what a connected operator needs while space lasts. */
+    /**
+     * Prunes behind a checkpoint that a majority holds, except what no archive has and, while space lasts, what a connected
+     * operator needs.
+     */
     void pruneLog() {
         long damagedIndex = damagedIndexSupplier.getAsLong();
         if (damagedIndex > parts.log.getBaseIndex() && damagedIndex <= parts.raft.getCommitIndex()) {
@@ -31,6 +34,7 @@ final class LogPruner {
         SnapshotStatus status = parts.snapshots.getStatus();
         long index =
                 Math.min(status.prunableIndex(), parts.replica.getProgress().getVerifiedIndex());
+        index = Math.min(index, parts.candidates.getArchivePin().getPrunableIndex());
         if (!parts.logSpace.isClosedToPins()) {
             if (parts.candidates.isPinning(status.certifiedEpoch())) {
                 return;
@@ -43,7 +47,6 @@ final class LogPruner {
         }
         if (index > parts.log.getBaseIndex()) {
             parts.log.prunePrefix(index);
-            parts.candidates.getArchivePin().recordForcedPruning(status.certifiedEpoch());
         }
     }
 }

@@ -10,6 +10,8 @@ import com.lucerna.exchange.launcher.AdminRequestSender;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.launcher.Waits;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
+import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationEncoder;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import java.time.Duration;
@@ -26,23 +28,32 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "declare-lost",
         description =
-                "Lets the operators that wait for a missing operator or gateway recover without it. Without --accept-loss it only reports what may be lost.")
+                "Lets the operators that wait for a missing operator or gateway recover without it, or prune their log without the archives. Without --accept-loss it only reports what may be lost.")
 public final class DeclareLostCommand implements Subcommand, Runnable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private static final String ARCHIVES = "archives";
+
+    /** The fields of the message. */
+    private record LossDeclaration(int operatorId, int gatewayIndex, boolean areArchivesLost) {}
 
     @Mixin
     private DeploymentOption deploymentOption = new DeploymentOption();
 
-    @Parameters(paramLabel = "SERVER", description = "An operator or gateway that the operators' alarm names.")
+    @Parameters(
+            paramLabel = "SERVER",
+            description = "An operator or gateway that the operators' alarm names, or 'archives'.")
     private String serverName = "";
 
-    @Option(names = "--accept-loss", description = "Confirms that acknowledged orders may be lost.")
+    @Option(
+            names = "--accept-loss",
+            description = "Confirms that acknowledged orders, or a part of the history, may be lost.")
     private boolean isLossAccepted;
 
     @Override
     public void run() {
         Deployment deployment = deploymentOption.loadDeployment();
-        Node server = Node.parseName(serverName);
+        LossDeclaration declaration = parseDeclaration();
         var statusClient = new StatusClient(deployment);
         Map<Node, JsonNode> initialStatuses = statusClient.readStatuses(
                 deployment.listGenerations().stream()
@@ -54,31 +65,52 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
             throw new UserInputException("no running operator waits for server=" + serverName
                     + "; 'lucerna cluster status' names the servers that they wait for");
         }
-        HttpRegistry.createClient(deployment)
-                .findLatestCheckpoint()
-                .map(CheckpointCertificate::checkpoint)
-                .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
+        if (!declaration.areArchivesLost()) {
+            HttpRegistry.createClient(deployment)
+                    .findLatestCheckpoint()
+                    .map(CheckpointCertificate::checkpoint)
+                    .ifPresent(checkpoint -> checkEpochIsHeld(checkpoint, waitingOperators, initialStatuses));
+        }
         String waitingNames =
                 String.join(", ", waitingOperators.stream().map(Node::getName).toList());
+        if (!isLossAccepted && declaration.areArchivesLost()) {
+            throw new UserInputException(
+                    waitingNames + " will prune entries that no complete archive has, which leaves "
+                            + "a hole in the history for good; start that archive if you can, or repeat with --accept-loss");
+        }
         if (!isLossAccepted) {
             throw new UserInputException("if the disk of " + waitingNames + " was put back to an earlier state, the "
                     + "acknowledged orders since then are lost for good; start " + serverName
                     + " if you can, or repeat with --accept-loss");
         }
-        boolean isOperator = server.kind() == Node.Kind.OPERATOR;
         try (var _ = new AdminRequestSender(
                 deployment,
                 waitingOperators,
                 writer -> writer.begin(new LossDeclarationEncoder())
-                        .operatorId(isOperator ? server.id() : -1)
-                        .gatewayIndex(isOperator ? -1 : server.id()))) {
+                        .operatorId(declaration.operatorId())
+                        .gatewayIndex(declaration.gatewayIndex())
+                        .areArchivesLost(FrameWriter.toFlag(declaration.areArchivesLost())))) {
             Waits.waitUntil(waitingNames + " to accept the declaration", TIMEOUT, () -> {
                 Map<Node, JsonNode> statuses = statusClient.readStatuses(waitingOperators);
                 return statuses.size() == waitingOperators.size()
                         && listWaitingOperators(statuses).isEmpty();
             });
         }
-        System.out.println("declared " + serverName + " lost for the present recovery of " + waitingNames);
+        System.out.println("declared " + serverName + " lost for "
+                + (declaration.areArchivesLost() ? "" : "the present recovery of ") + waitingNames);
+    }
+
+    private LossDeclaration parseDeclaration() {
+        if (serverName.equals(ARCHIVES)) {
+            return new LossDeclaration(-1, -1, true);
+        }
+        Node server = Node.parseName(serverName);
+        if (server.kind() == Node.Kind.ARCHIVE) {
+            throw new UserInputException("operators wait for any complete archive, not for server=" + serverName
+                    + "; run '" + ArchivePin.DECLARATION_COMMAND + "'");
+        }
+        boolean isOperator = server.kind() == Node.Kind.OPERATOR;
+        return new LossDeclaration(isOperator ? server.id() : -1, isOperator ? -1 : server.id(), false);
     }
 
     /**
@@ -116,11 +148,18 @@ public final class DeclareLostCommand implements Subcommand, Runnable {
 
     private List<Node> listWaitingOperators(Map<Node, JsonNode> statuses) {
         return statuses.entrySet().stream()
-                .filter(entry -> entry.getValue()
-                        .path("awaitedServers")
-                        .valueStream()
-                        .anyMatch(name -> name.asString().equals(serverName)))
+                .filter(entry -> isWaiting(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private boolean isWaiting(JsonNode status) {
+        return serverName.equals(ARCHIVES)
+                ? status.path("alarms")
+                        .valueStream()
+                        .anyMatch(alarm -> alarm.asString().contains(ArchivePin.DECLARATION_COMMAND))
+                : status.path("awaitedServers")
+                        .valueStream()
+                        .anyMatch(name -> name.asString().equals(serverName));
     }
 }

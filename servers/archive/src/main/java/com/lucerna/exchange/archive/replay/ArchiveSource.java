@@ -10,6 +10,7 @@ import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.replay.ReplaySource;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import java.nio.file.Path;
@@ -100,6 +101,15 @@ public final class ArchiveSource implements ReplaySource {
                 .map(ArchivedSnapshot::certificate)
                 .filter(certificate -> certificate.checkpoint().epoch() == epoch)
                 .findFirst();
+    }
+
+    @Override
+    public Optional<ArchivePin.Coverage> findArchiveCoverage() {
+        List<LogRange> ranges = log.listRanges();
+        return ranges.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new ArchivePin.Coverage(
+                        ranges.getFirst().firstPosition(), ranges.getLast().lastPosition() + 1));
     }
 
     @Override

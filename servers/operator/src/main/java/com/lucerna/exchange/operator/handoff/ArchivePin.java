@@ -7,16 +7,20 @@ import java.util.concurrent.TimeUnit;
 /**
  * The part of the log that no archive holds yet. Archives report input positions and the log is pruned by epoch, so
  * this keeps samples of both. The entry at the archived position stays too, because an archive compares it on resuming.
- * Only an archive that has every entry which an archive had before releases the pin.
+ * Only an archive that has every entry which an archive had before releases the pin. A lack of log space does not:
+ * the operator refuses orders instead, until the administrator declares the archives lost.
  */
 public final class ArchivePin {
     public static final String ALARM_PREFIX = "No archive has stored position=";
+
+    /** The operators whose alarm contains this text accept that declaration. */
+    public static final String DECLARATION_COMMAND = "lucerna declare-lost archives";
 
     private static final long ALARM_DELAY_NS = TimeUnit.SECONDS.toNanos(15);
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_SAMPLE_COUNT = 4096;
 
-    private record Sample(long epoch, long position, long timeNs) {}
+    private record Sample(long epoch, long position, long logIndex, long timeNs) {}
 
     /**
      * What the archives that released the pin have had, in positions.
@@ -24,8 +28,8 @@ public final class ArchivePin {
      * @param firstPosition the lowest first position
      * @param continuousPosition an archive counts if it has no hole from this position on
      */
-    record Coverage(long firstPosition, long continuousPosition) {
-        static final Coverage NONE = new Coverage(Long.MAX_VALUE, Long.MAX_VALUE);
+    public record Coverage(long firstPosition, long continuousPosition) {
+        public static final Coverage NONE = new Coverage(Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     /** The samples at or after the archived position, the oldest first. */
@@ -33,7 +37,10 @@ public final class ArchivePin {
 
     private volatile boolean isEnabled;
     private volatile Coverage coverage = Coverage.NONE;
+    private volatile boolean isDeclaredLost;
+    private boolean hasInheritedCoverage;
     private boolean hasIncompleteArchive;
+    private long releasedIndex;
     private long neededEpoch;
     private long archivedPosition;
 
@@ -47,21 +54,26 @@ public final class ArchivePin {
         return isEnabled;
     }
 
-    /** Notes the last committed position, and the epoch in progress after it. */
-    void sampleState(long epoch, long position, long nowNs) {
+    /** Notes the last committed position, the epoch in progress after it, and a log index that is not after it. */
+    void sampleState(long epoch, long position, long logIndex, long nowNs) {
         Sample last = samples.peekLast();
         if (isEnabled
                 && (last == null || (position > last.position() && nowNs - last.timeNs() >= SAMPLE_INTERVAL_NS))) {
             if (samples.size() == MAX_SAMPLE_COUNT) {
                 dropAlternateSamples();
             }
-            samples.addLast(new Sample(epoch, position, nowNs));
+            samples.addLast(new Sample(epoch, position, logIndex, nowNs));
         }
     }
 
     /** Returns whether the archives still need entries of {@code epoch} or earlier. */
     boolean isPinning(long epoch) {
-        return isEnabled && neededEpoch <= epoch;
+        return isEnabled && !isDeclaredLost && neededEpoch <= epoch;
+    }
+
+    /** Returns the highest log index that may be pruned. */
+    public long getPrunableIndex() {
+        return isEnabled && !isDeclaredLost ? releasedIndex : Long.MAX_VALUE;
     }
 
     private void dropAlternateSamples() {
@@ -81,15 +93,50 @@ public final class ArchivePin {
         coverage = saved;
     }
 
-    /** Records that the log was pruned for space through {@code epoch}. If that made a hole, any archive is as good. */
-    public void recordForcedPruning(long epoch) {
-        if (isPinning(epoch)) {
-            coverage = Coverage.NONE;
+    /** Takes the coverage of the source cluster, once. It overrides the reports so far, which had nothing to match. */
+    void inheritCoverage(long firstPosition, long continuousPosition) {
+        if (firstPosition > 0 && !hasInheritedCoverage && !isDeclaredLost) {
+            hasInheritedCoverage = true;
+            isEnabled = true;
+            coverage = new Coverage(firstPosition, continuousPosition);
+            archivedPosition = 0;
+            neededEpoch = 0;
+            releasedIndex = 0;
+        }
+    }
+
+    /** Releases the pin until an archive has caught up with this log. Any archive then counts. */
+    public void declareArchivesLost() {
+        isDeclaredLost = true;
+        isEnabled = true;
+        coverage = Coverage.NONE;
+        hasIncompleteArchive = false;
+        samples.clear();
+    }
+
+    /** Any thread may call it. */
+    boolean isDeclaredLost() {
+        return isDeclaredLost;
+    }
+
+    /** Records that the log starts after {@code baseIndex}. */
+    void recordBaseIndex(long baseIndex) {
+        while (isDeclaredLost && !samples.isEmpty() && samples.getFirst().logIndex() <= baseIndex && baseIndex > 0) {
+            samples.removeFirst();
         }
     }
 
     /** An archive of an earlier release reports 0 for {@code firstPosition} and {@code continuousPosition}. */
     void recordReport(long position, long firstPosition, long continuousPosition) {
+        if (isDeclaredLost) {
+            // An archive that is still behind this log has yet to record its hole.
+            if (position == 0
+                    || samples.isEmpty()
+                    || position < samples.getFirst().position()) {
+                return;
+            }
+            isDeclaredLost = false;
+        }
         Coverage known = coverage;
         if (position > 0 && firstPosition > 0) {
             if (firstPosition > known.firstPosition()
@@ -107,12 +154,14 @@ public final class ArchivePin {
         recordArchivedPosition(position);
     }
 
-    void recordArchivedPosition(long position) {
+    public void recordArchivedPosition(long position) {
         isEnabled = true;
         long previousEpoch = neededEpoch;
         archivedPosition = Math.max(archivedPosition, position);
         while (!samples.isEmpty() && samples.getFirst().position() < position) {
-            neededEpoch = samples.removeFirst().epoch();
+            Sample released = samples.removeFirst();
+            neededEpoch = released.epoch();
+            releasedIndex = released.logIndex();
         }
         // Once in an epoch, since each change is saved. A later hole in what may be pruned now is no reason to wait.
         if (neededEpoch > previousEpoch && !coverage.equals(Coverage.NONE)) {
@@ -121,6 +170,9 @@ public final class ArchivePin {
     }
 
     public Optional<String> findAlarm(long nowNs) {
+        if (isDeclaredLost) {
+            return Optional.empty();
+        }
         for (Sample sample : samples) {
             if (sample.position() > archivedPosition) {
                 long delayNs = nowNs - sample.timeNs();
@@ -128,7 +180,8 @@ public final class ArchivePin {
                         ? Optional.empty()
                         : Optional.of(ALARM_PREFIX + sample.position() + " after delayS="
                                 + TimeUnit.NANOSECONDS.toSeconds(delayNs)
-                                + "; the history gets a hole if the log must be pruned first."
+                                + "; the log is kept, and orders are refused once it is full. Start the archive, or accept a hole in the history with '"
+                                + DECLARATION_COMMAND + "'."
                                 + (hasIncompleteArchive
                                         ? " The running archives lack entries that another one had, so they do not count."
                                         : ""));

@@ -85,7 +85,8 @@ public final class CandidateLinks extends FrameListener {
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
     public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
         ClusterState state = replica.getSubmittedState();
-        archivePin.sampleState(state.getEpoch(), state.getPosition(), nowNs);
+        archivePin.sampleState(state.getEpoch(), state.getPosition(), executionProgress.getVerifiedIndex(), nowNs);
+        archivePin.recordBaseIndex(log.getBaseIndex());
         int workCount = 0;
         for (int i = 0; i < candidates.size(); i++) {
             Candidate candidate = candidates.get(i);
@@ -95,7 +96,11 @@ public final class CandidateLinks extends FrameListener {
             boolean isUrgent = candidate.progress.isReady && candidate.progress.announcementId != 0;
             if (nowNs - candidate.lastStatusNs >= (isUrgent ? ANNOUNCED_STATUS_INTERVAL_NS : STATUS_INTERVAL_NS)) {
                 candidate.lastStatusNs = nowNs;
+                ArchivePin.Coverage coverage = archivePin.getCoverage();
+                boolean hasCoverage = !coverage.equals(ArchivePin.Coverage.NONE);
                 writer.begin(statusEncoder)
+                        .archiveFirstPosition(hasCoverage ? coverage.firstPosition() : 0)
+                        .archiveContinuousPosition(hasCoverage ? coverage.continuousPosition() : 0)
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))

@@ -104,6 +104,7 @@ public final class LogImporter implements OperatorLink.Handler {
     private final FrameWriter writer = new FrameWriter();
     private final CandidateReportEncoder reportEncoder = new CandidateReportEncoder();
 
+    private final ArchivePin archivePin;
     private final SourceStatusDecoder statusDecoder = new SourceStatusDecoder();
     private final ExportedEntriesDecoder entriesDecoder = new ExportedEntriesDecoder();
 
@@ -126,7 +127,9 @@ public final class LogImporter implements OperatorLink.Handler {
             SnapshotService snapshots,
             GatewayReach gateways,
             CandidateHealth health,
-            OrderPort orderPort) {
+            OrderPort orderPort,
+            ArchivePin archivePin) {
+        this.archivePin = archivePin;
         this.spec = spec;
         this.sourceCluster = sourceCluster;
         this.network = network;
@@ -377,6 +380,9 @@ public final class LogImporter implements OperatorLink.Handler {
                 }
                 sourceTimeMs = Math.max(sourceTimeMs, status.verifiedTimeMs());
                 health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());
+                if (replica.isLoaded() && !controlEntries.isActivated()) {
+                    archivePin.inheritCoverage(status.archiveFirstPosition(), status.archiveContinuousPosition());
+                }
                 if (status.noticeIndex() > 0) {
                     commitReceiver.relayCommitNotice(status.noticeTerm(), status.noticeIndex());
                 }

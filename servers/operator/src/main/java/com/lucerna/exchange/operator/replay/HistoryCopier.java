@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.replay;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.OfflineLogReader;
@@ -52,6 +53,13 @@ final class HistoryCopier {
                         source.getTerm(), source.getType(), source.getBuffer(), source.getOffset(), source.getLength());
             }
         });
+        copyArchiveCoverage(history, target);
+    }
+
+    /** Without it, the restored operators would prune for the first archive that reports, however incomplete. */
+    static void copyArchiveCoverage(ReplaySource source, DataLocation target) {
+        source.findArchiveCoverage()
+                .ifPresent(coverage -> ArchiveExpectation.saveCoverage(target.logDirectory(), coverage));
     }
 
     /** Creates an intact log that starts after {@code start}. */

@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.engine.Genesis;
 import com.lucerna.exchange.engine.factory.Engines;
 import com.lucerna.exchange.operator.OperatorNode;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
@@ -74,6 +75,9 @@ public interface ReplaySource extends AutoCloseable {
     }
 
     Optional<CheckpointCertificate> findCertificate(long epoch);
+
+    /** Returns what the most complete archive held, as far as the source knows. */
+    Optional<ArchivePin.Coverage> findArchiveCoverage();
 
     /** Describes why the entries end before the source's last one. */
     Optional<String> findDamage();

@@ -16,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.LossDeclarationDecoder;
@@ -55,6 +56,7 @@ public final class OrderPort extends FrameListener {
     private final CommitWitnesses witnesses;
     private final GatewayReach gateways;
     private final LongConsumer abortRequestHandler;
+    private final Runnable archiveLossHandler;
     private final Shard[] shards;
     private final @Nullable Shard[] shardsById;
     private final InputValidator validator = new InputValidator();
@@ -77,6 +79,7 @@ public final class OrderPort extends FrameListener {
             CommitWitnesses witnesses,
             GatewayReach gateways,
             LongConsumer abortRequestHandler,
+            Runnable archiveLossHandler,
             long nowNs) {
         this.spec = spec;
         this.raft = raft;
@@ -84,6 +87,7 @@ public final class OrderPort extends FrameListener {
         this.witnesses = witnesses;
         this.gateways = gateways;
         this.abortRequestHandler = abortRequestHandler;
+        this.archiveLossHandler = archiveLossHandler;
         List<Integer> shardIds = spec.listShardIds();
         shards = shardIds.stream().map(Shard::new).toArray(Shard[]::new);
         shardsById = new Shard[shardIds.getLast() + 1];
@@ -281,6 +285,11 @@ public final class OrderPort extends FrameListener {
     }
 
     private void declareLost(LossDeclarationDecoder declaration) {
+        if (declaration.areArchivesLost() == Flag.YES) {
+            LOG.warn("The administrator declared the archives lost; the log is pruned without them");
+            archiveLossHandler.run();
+            return;
+        }
         LOG.warn(
                 "The administrator declared a server lost: operatorId={} gatewayIndex={}",
                 declaration.operatorId(),

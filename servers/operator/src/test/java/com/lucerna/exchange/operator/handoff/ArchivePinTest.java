@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchivePinTest {
     private static final long SECOND_NS = 1_000_000_000;
@@ -19,7 +19,7 @@ class ArchivePinTest {
 
     @Test
     void pinsNothingWithoutAnArchive() {
-        pin.sampleState(2, 8, 0);
+        pin.sampleState(2, 8, 8, 0);
         assertThat(pin.isPinning(1)).isFalse();
         assertThat(pin.findAlarm(100 * SECOND_NS)).isEmpty();
     }
@@ -48,7 +48,7 @@ class ArchivePinTest {
     void keepsTheArchivedEntryAndAllLaterOnes() {
         pin.enablePin();
         for (long position = 1; position <= 20_000; position++) {
-            pin.sampleState(1 + position / 10, position, position * SECOND_NS);
+            pin.sampleState(1 + position / 10, position, position, position * SECOND_NS);
             assertThat(pin.isPinning(1)).isTrue();
         }
         pin.recordArchivedPosition(19_990);
@@ -73,14 +73,15 @@ class ArchivePinTest {
 
         for (ArchivePin each : List.of(pin, restartedPin)) {
             LongStream.rangeClosed(20, 100)
-                    .forEach(position -> each.sampleState(position / 10, position, position * SECOND_NS));
+                    .forEach(position -> each.sampleState(position / 10, position, position, position * SECOND_NS));
             each.recordReport(100, firstPosition, continuousPosition);
             assertThat(each.isPinning(2)).isTrue();
             assertThat(each.findAlarm(100 * SECOND_NS).orElseThrow()).contains("do not count");
         }
         pin.recordReport(100, 1, 1);
         assertThat(pin.isPinning(8)).isFalse();
-        restartedPin.recordForcedPruning(5);
+        restartedPin.declareArchivesLost();
+        restartedPin.sampleState(9, 99, 99, 101 * SECOND_NS);
         restartedPin.recordReport(100, firstPosition, continuousPosition);
         assertThat(restartedPin.isPinning(8)).isFalse();
     }
@@ -89,35 +90,62 @@ class ArchivePinTest {
     void holeInReleasedEntriesDoesNotMatterAfterARestart(@TempDir Path directory) {
         var expectation = new ArchiveExpectation(pin, directory, () -> true);
         expectation.updatePin();
-        pin.sampleState(5, 50, 0);
+        pin.sampleState(5, 50, 50, 0);
         pin.recordReport(60, 1, 1);
         expectation.updatePin();
         var restartedPin = new ArchivePin();
         new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
 
-        restartedPin.sampleState(9, 90, 0);
+        restartedPin.sampleState(9, 90, 90, 0);
         restartedPin.recordReport(100, 1, 30);
 
         assertThat(restartedPin.isPinning(8)).isFalse();
     }
 
-    /** The operator of a new cluster or on an empty disk has no file, although another archive holds position 1. */
     @Test
-    @ExpectedFailure(bug = "new-registry-07", message = "the pin of a new operator")
-    void newOperatorWaitsForTheCompleteArchive(@TempDir Path directory) {
-        new ArchiveExpectation(pin, directory, () -> true).updatePin();
-        pin.sampleState(2, 20, 0);
-        pin.sampleState(9, 90, SECOND_NS);
+    void declarationOutlivesARestartAndEndsWhenAnArchiveIsCurrent(@TempDir Path directory) {
+        var expectation = new ArchiveExpectation(pin, directory, () -> true);
+        expectation.updatePin();
+        pin.recordReport(20, 1, 1);
+        pin.declareArchivesLost();
+        expectation.updatePin();
+        var restartedPin = new ArchivePin();
+        new ArchiveExpectation(restartedPin, directory, () -> true).updatePin();
+        restartedPin.sampleState(2, 20, 20, 0);
+        restartedPin.sampleState(9, 90, 90, SECOND_NS);
+        restartedPin.recordBaseIndex(80);
 
+        // The archive returns at its old position, and then skips the pruned entries.
+        restartedPin.recordReport(20, 1, 1);
+        assertThat(restartedPin.getPrunableIndex()).isEqualTo(Long.MAX_VALUE);
+        assertThat(restartedPin.findAlarm(100 * SECOND_NS)).isEmpty();
+        restartedPin.recordReport(100, 1, 81);
+
+        assertThat(restartedPin.getPrunableIndex()).isEqualTo(90);
+    }
+
+    /** The operator of a new cluster has no file, although another archive holds position 1. */
+    @ParameterizedTest(name = "isReportFirst={0}")
+    @ValueSource(booleans = {false, true})
+    void newOperatorWaitsForTheCompleteArchive(boolean isReportFirst, @TempDir Path directory) {
+        new ArchiveExpectation(pin, directory, () -> true).updatePin();
+        pin.sampleState(2, 20, 20, 0);
+        pin.sampleState(9, 90, 90, SECOND_NS);
+
+        if (isReportFirst) {
+            pin.recordReport(100, 80, 80);
+        }
+        pin.inheritCoverage(1, 15);
         pin.recordReport(100, 80, 80);
 
         assertThat(pin.isPinning(2)).as("the pin of a new operator").isTrue();
+        assertThat(pin.getPrunableIndex()).isZero();
     }
 
     @Test
     void raisesAnAlarmOnlyWhileAnEntryAwaitsAnArchive() {
         pin.enablePin();
-        pin.sampleState(2, 8, 0);
+        pin.sampleState(2, 8, 8, 0);
         assertThat(pin.findAlarm(14 * SECOND_NS)).isEmpty();
         assertThat(pin.findAlarm(16 * SECOND_NS).orElseThrow()).contains("position=8 after delayS=16");
         pin.recordArchivedPosition(8);

@@ -9,6 +9,8 @@ import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
@@ -129,6 +131,20 @@ class RestoreTest {
                 assertThat(history.findStartCheckpoint()).hasValue(registered.checkpoint());
                 assertThat(history.getStartAddress()).isEqualTo(new LogAddress(1, 4, 1));
             }
+        }
+    }
+
+    @Test
+    void keepsWhatTheArchivesHaveCovered() {
+        var coverage = new ArchivePin.Coverage(1, 3);
+        ArchiveExpectation.saveCoverage(source.logDirectory(), coverage);
+
+        restoreOperators(exchange.deployment);
+
+        assertThat(ArchiveExpectation.findCoverage(source.logDirectory())).hasValue(coverage);
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            DataLocation backup = exchange.buildBackup(history, exchange.certifyEpoch(4), directory.resolve("backup"));
+            assertThat(ArchiveExpectation.findCoverage(backup.logDirectory())).hasValue(coverage);
         }
     }
 

@@ -147,7 +147,7 @@ public final class LeaderFixture implements AutoCloseable {
                 registry,
                 new LogSpace(() -> logFreeBytes, logFreeBytes));
         port = new OrderPort(
-                spec, raft, sequencer, new CommitWitnesses(spec, raft, log, replica), gateways, _ -> {}, 0);
+                spec, raft, sequencer, new CommitWitnesses(spec, raft, log, replica), gateways, _ -> {}, () -> {}, 0);
         releaser = new OutputReleaser(1, raft, replica, pipeline, port, () -> {});
         engine = new EngineAgent(pipeline, new FeedQueries(16), clock, () -> {}, metrics);
         replica.loadState(

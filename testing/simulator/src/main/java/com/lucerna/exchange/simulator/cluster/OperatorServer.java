@@ -231,6 +231,19 @@ public final class OperatorServer extends Server {
         }
     }
 
+    /** Tells the running operator that an archive holds all that it has verified. */
+    public void reportArchivedLog() {
+        if (node != null) {
+            node.getArchivePin().recordArchivedPosition(node.createReport().verifiedPosition());
+        }
+    }
+
+    public void declareArchivesLost() {
+        if (node != null) {
+            node.getArchivePin().declareArchivesLost();
+        }
+    }
+
     public void requestAbort(long announcementId) {
         if (node != null && isRunning()) {
             node.requestAbort(announcementId);

@@ -3,26 +3,40 @@ package com.lucerna.exchange.simulator.scenario;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveOutageTest {
-    @Test
-    @ExpectedFailure(bug = "kb10", message = "the pruning of entries that no archive has")
-    void operatorsKeepTheLogForAnArchiveThatIsDown() {
-        var baseIndexGrowth = new AtomicLong();
+    @ParameterizedTest(name = "isDeclaredLost={0}")
+    @ValueSource(booleans = {false, true})
+    void operatorsKeepTheLogForAnArchiveThatIsDown(boolean isDeclaredLost) {
         assertPasses(3, 500, 1 << 20, simulation -> {
-            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            long orderId = simulation.workload.placeRestingOrders(1).getFirst();
+            operators.forEach(OperatorServer::expectArchive);
             simulation.runForMs(500);
             long baseIndex = readBaseIndex(simulation);
-            simulation.workload.placeRestingOrders(12_000);
-            baseIndexGrowth.set(readBaseIndex(simulation) - baseIndex);
+
+            var order = new OrderRequest().setLimit(1, Side.BUY, 9_900, 1);
+            for (int count = 0; count < 1_000; count++) {
+                simulation.workload.sendOrders(count % 4, order, 20);
+                simulation.runForMs(5);
+            }
+
+            assertThat(readBaseIndex(simulation) - baseIndex)
+                    .as("the pruning of entries that no archive has")
+                    .isZero();
+            assertThat(simulation.workload.listRefusalReasons()).isNotEmpty();
+            simulation.workload.cancelRestingOrder(orderId, () -> {});
+
+            operators.forEach(isDeclaredLost ? OperatorServer::declareArchivesLost : OperatorServer::reportArchivedLog);
+            simulation.workload.placeRestingOrders(1_000);
+            assertThat(readBaseIndex(simulation)).isGreaterThan(baseIndex);
         });
-        assertThat(baseIndexGrowth)
-                .as("the pruning of entries that no archive has")
-                .hasValue(0);
     }
 
     private static long readBaseIndex(Simulation simulation) {
