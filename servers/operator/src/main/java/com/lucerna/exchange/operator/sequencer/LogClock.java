@@ -14,6 +14,9 @@ public final class LogClock {
     /** Two leaders' clocks can differ by this much. A bound that is nearer to log time counts as equal to it. */
     private static final long MAX_SKEW_MS = 2 * MedianClock.TOLERANCE_MS;
 
+    /** A running cluster logs an entry within this time, even if it is idle and changes its leader. */
+    private static final long MAX_ENTRY_INTERVAL_MS = 1_000;
+
     /** Each connected peer has sent its time again this long after a step. */
     private static final long RESAMPLING_MS = TimeUnit.NANOSECONDS.toMillis(ServingStatus.INTERVAL_NS) + 25;
 
@@ -36,6 +39,10 @@ public final class LogClock {
     private long slewedTime;
 
     private long slewMonotonicMs;
+
+    /** Whether the two middle clocks of an even count disagree, and the log did not vouch for the earlier one. */
+    private boolean isMedianDisputed;
+
     private long earliestOffsetMs;
     private long latestOffsetMs;
 
@@ -83,11 +90,14 @@ public final class LogClock {
                 stepFilter.filterTime(wallTimeMs, monotonicMs), monotonicMs, previousTimeMs);
         long steppedMs = steppedClock.selectTimeMs(wallTimeMs, monotonicMs, previousTimeMs);
 
+        long upperMedianMs = confirmedClock.getUpperMedianMs(monotonicMs);
+        isMedianDisputed = upperMedianMs - confirmedMs > MAX_SKEW_MS
+                && (isMedianDisputed || Math.abs(confirmedMs - previousTimeMs) > MAX_ENTRY_INTERVAL_MS);
         slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs, monotonicMs));
         slewMonotonicMs = monotonicMs;
         long timeMs = Math.max(confirmedMs, slewedTime / PERCENT);
         earliestOffsetMs = ignoreSkew(Math.min(confirmedMs, steppedMs) - timeMs);
-        latestOffsetMs = ignoreSkew(Math.max(confirmedMs, steppedMs) - timeMs);
+        latestOffsetMs = ignoreSkew(Math.max(isMedianDisputed ? upperMedianMs : confirmedMs, steppedMs) - timeMs);
         return timeMs;
     }
 

@@ -70,6 +70,11 @@ final class MedianClock {
                 : monotonicMs + sortedMinOffsetsMs[index];
     }
 
+    /** Returns a time that the later of the two middle clocks has certainly reached, or that of the only one. */
+    long getUpperMedianMs(long monotonicMs) {
+        return monotonicMs + sortedMinOffsetsMs[knownCount / 2];
+    }
+
     private long clampToBoundsMs(long timeMs, long monotonicMs, int index) {
         return monotonicMs + Math.clamp(timeMs - monotonicMs, sortedMinOffsetsMs[index], sortedMaxOffsetsMs[index]);
     }

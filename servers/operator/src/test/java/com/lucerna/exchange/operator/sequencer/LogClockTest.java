@@ -43,6 +43,25 @@ class LogClockTest {
         assertOffsets(0, 0);
     }
 
+    @ParameterizedTest(name = "ownError={0} peerError={1}")
+    @CsvSource({"-20000, 0", "0, -20000", "20000, 0", "0, 20000", "-35000, 0"})
+    void boundsTheTimeByTwoClocksThatDisagreeAfterAnOutage(long ownError, long peerError) {
+        ownErrorMs = ownError;
+        clock = startClock();
+        clock.recordPeerTime(1, TRUE_TIME_MS + peerError, 0, 0);
+        long timeMs = TRUE_TIME_MS - 30_000;
+
+        for (; elapsedMs < 3_000; elapsedMs += 100) {
+            timeMs = clock.advanceLogTimeMs(timeMs);
+            assertThat(TRUE_TIME_MS + elapsedMs)
+                    .isBetween(timeMs + clock.getEarliestOffsetMs(), timeMs + clock.getLatestOffsetMs());
+        }
+        clock.recordPeerTime(2, TRUE_TIME_MS + elapsedMs, 0, 0);
+
+        assertThat(clock.advanceLogTimeMs(timeMs)).isEqualTo(TRUE_TIME_MS + elapsedMs);
+        assertOffsets(0, 0);
+    }
+
     @Test
     void ignoresAJumpOfTheOwnClockBetweenSamples() {
         clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
