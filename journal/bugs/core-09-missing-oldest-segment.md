@@ -1,6 +1,6 @@
 # core-09: The loss of the oldest log file goes undetected
 
-State: open.
+State: fixed.
 
 An independent model tester found it on real processes.
 
@@ -10,6 +10,17 @@ loss of another operator then stopped trading.
 **Cause.** `LogScanner` takes the first file as the start of a pruned log, and does not check that the log reaches back to the newest certified
 snapshot.
 
-No fix has been tried yet.
+**Fix.** An operator without a state tells its peers the lowest snapshot index that its log continues. If that lies within the present epoch, the
+leader ends the epoch, and the operator loads that checkpoint. A start logs an error if the log begins after the newest local checkpoint, and an
+operator without a state raises an alarm ([core-01](core-01-operator-without-state-blocks-election.md)).
 
-**Test.** `SegmentedLogTest.reportsAMissingOldestSegmentAsDamage`, an expected failure.
+The first plan was to mark such a log as damaged and fetch it again. That discards valid entries, which may be the only copy of acknowledged ones, and
+takes the log out of the evidence of a recovery, so the tester's variant with a power loss and a missing gateway would have stayed down. A start also
+cannot tell a lost log file from a lost snapshot, and has nothing to compare in the first epoch.
+
+**Cost.** One early checkpoint. It needs a majority of the other operators, as a rejoin does, and waits while a handoff is announced. `PeerStatus` has
+the new field `requiredSnapshotIndex`.
+
+**Tests.** `MissingStateTest.followerWithoutItsOldestLogFileHasAStateBeforeTheScheduledEpochEnd`,
+`allOperatorsHaveAStateAfterTheLongestLogLosesItsOldestFile` and `SegmentedLogTest.keepsTheEntriesAfterAMissingOldestSegment`. They replace an
+expected failure that demanded the first plan.

@@ -189,6 +189,8 @@
     <field name="witnessedTerm" id="52" type="OptionalInt64" sinceVersion="3"/>
     <field name="witnessedIndex" id="53" type="OptionalInt64" sinceVersion="3" description="Of the last entry that a gateway confirmed to the sender"/>
     <field name="defectMask" id="60" type="OptionalInt32" sinceVersion="3" description="In a new cluster, the bits of the sender's ReadinessDefects"/>
+    <field name="hasState" id="70" type="Flag" sinceVersion="3"/>
+    <field name="requiredSnapshotIndex" id="71" type="OptionalInt64" sinceVersion="3" description="While the sender has no state, the lowest log index of a snapshot that its log continues"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -32,6 +32,9 @@ final class FollowerProgress {
     /** See {@link RaftNode#deferCatchUp}. */
     long deferredIndex;
 
+    /** See {@link RaftNode#setPeerElectable}. */
+    boolean isElectable = true;
+
     long nextGrantNs;
     long lastReplyNs;
     long nextHeartbeatNs;
@@ -61,6 +64,10 @@ final class FollowerProgress {
         sentDurableIndex = 0;
         unansweredHeartbeatCount = 0;
         window.clear();
+    }
+
+    boolean isBetterSuccessorThan(FollowerProgress other) {
+        return isElectable == other.isElectable ? matchIndex > other.matchIndex : isElectable;
     }
 
     boolean needsRejoinEntry() {

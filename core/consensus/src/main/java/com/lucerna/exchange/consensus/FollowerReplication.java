@@ -180,6 +180,10 @@ final class FollowerReplication {
 
     void onSnapshotInstalled(long index, long snapshotTerm) {
         if (index > state.getCommitIndex() && !containsEntry(index, snapshotTerm)) {
+            if (state.isLeader()) {
+                // A leader never replaces entries of its own log.
+                state.setRole(RaftRole.FOLLOWER, RaftNode.NO_NODE);
+            }
             state.resetLog(index, snapshotTerm);
             matchIndex = 0;
         }

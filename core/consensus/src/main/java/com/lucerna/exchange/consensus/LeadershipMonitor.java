@@ -59,7 +59,7 @@ final class LeadershipMonitor {
     private @Nullable FollowerProgress findBestVoter() {
         FollowerProgress best = null;
         for (FollowerProgress follower : replication.getFollowers()) {
-            if (replication.isActiveVoter(follower) && (best == null || follower.matchIndex > best.matchIndex)) {
+            if (replication.isActiveVoter(follower) && (best == null || follower.isBetterSuccessorThan(best))) {
                 best = follower;
             }
         }

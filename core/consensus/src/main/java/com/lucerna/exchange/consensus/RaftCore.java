@@ -359,4 +359,10 @@ public final class RaftCore implements RaftNode {
             monitor.resign();
         }
     }
+
+    @Override
+    public void setPeerElectable(int peerId, boolean isElectable) {
+        checkPeer(peerId);
+        leader.getFollower(peerId).isElectable = isElectable;
+    }
 }

@@ -144,4 +144,7 @@ public interface RaftNode {
 
     /** While false, the node gives up leadership and starts no election. It still replicates and votes. */
     void setElectable(boolean isElectable);
+
+    /** Records whether {@code peerId} would campaign as a successor. A transfer to {@link #NO_NODE} prefers one that would. */
+    void setPeerElectable(int peerId, boolean isElectable);
 }

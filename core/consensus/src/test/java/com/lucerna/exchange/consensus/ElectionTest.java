@@ -123,6 +123,21 @@ class ElectionTest {
         assertThat(cluster.findLeader()).isEqualTo(leaderId);
     }
 
+    @ParameterizedTest(name = "unelectableOffset={0}")
+    @ValueSource(ints = {1, 2})
+    void resigningLeaderPrefersAnElectableSuccessor(int unelectableOffset) {
+        var cluster = TestCluster.createRunning(3, 1);
+        int leaderId = cluster.findLeader();
+        int unelectableId = cluster.getPeer(leaderId, unelectableOffset);
+        int successorId = cluster.getPeer(leaderId, 3 - unelectableOffset);
+        cluster.getRaft(unelectableId).setElectable(false);
+        cluster.getRaft(leaderId).setPeerElectable(unelectableId, false);
+
+        cluster.getRaft(leaderId).setElectable(false);
+
+        assertThat(cluster.waitUntil(() -> cluster.findLeader() == successorId)).isLessThan(15);
+    }
+
     @Test
     void unelectableNodeResignsAndOnlyVotes() {
         var cluster = TestCluster.createRunning(3, 1);

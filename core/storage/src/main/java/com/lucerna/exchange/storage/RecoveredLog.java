@@ -44,6 +44,15 @@ record RecoveredLog(
         if (!isDamaged) {
             // The last write may have reached only the device's cache.
             scanner.getIndex().getSegments().getLast().segment().shrink();
+            if (checkpointIndex > 0 && scanner.getTerms().getBaseIndex() > checkpointIndex) {
+                // The remaining entries are valid, and may be the only copy of acknowledged ones.
+                LOGGER.error(
+                        "the log is damaged, or its newest snapshot is lost: volume={} lacks the entries after"
+                                + " checkpointIndex={} through baseIndex={}; a later snapshot replaces them",
+                        volume,
+                        checkpointIndex,
+                        scanner.getTerms().getBaseIndex());
+            }
         } else {
             if (state.condition() == DiskCondition.DAMAGED) {
                 LOGGER.error(

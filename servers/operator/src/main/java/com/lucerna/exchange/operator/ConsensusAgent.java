@@ -104,6 +104,7 @@ final class ConsensusAgent implements Agent {
         nextLinkCheckNs = nowNs + LINK_CHECK_INTERVAL_NS;
         parts.peers.maintainLinks(nowNs);
         parts.electability.checkGateways(nowNs);
+        parts.stateMonitor.sampleState(nowNs);
         parts.fitness.sampleFitness(!parts.logSpace.isClosedToNewOrders(), nowNs);
         parts.peerProtocol.sendStatusIfDue(nowNs);
         parts.commitSender.sendCommitIfDue(nowNs);

@@ -71,6 +71,7 @@ final class ConsensusParts {
     final OutputReleaser releaser;
     final PeerProtocol peerProtocol;
     final RaftEvents raftEvents;
+    final StateMonitor stateMonitor;
     final Electability electability;
     final GatewayReach gateways;
     final FitnessMonitor fitness;
@@ -156,7 +157,8 @@ final class ConsensusParts {
         commitSender = new CommitSender(spec, signingKey, raft, replica, witnesses, candidates, orderPort);
         releaser = new OutputReleaser(
                 spec.getGeneration(), raft, replica, pipeline, orderPort, runtime.getWaker(AgentRole.FEED));
-        electability = new Electability(spec, raft, replica, orderPort, clock.nanoTime());
+        stateMonitor = new StateMonitor(spec, raft, replica, clock.nanoTime());
+        electability = new Electability(spec, raft, replica, orderPort, stateMonitor, clock.nanoTime());
         pruner = new LogPruner(spec, this, operatorLog.damagedIndexSupplier(), isLogSpaceLow);
         status = new StatusPublisher(spec, this);
     }

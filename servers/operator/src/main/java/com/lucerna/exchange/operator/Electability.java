@@ -8,7 +8,12 @@ import com.lucerna.exchange.operator.sequencer.OrderPort;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import java.util.concurrent.TimeUnit;
 
-/** An operator that would keep clients waiting while it loads, replays or reconnects leaves leadership to another. */
+/**
+ * An operator that would keep clients waiting while it loads, replays or reconnects leaves leadership to another.
+ *
+ * <p>After a recovery the others may be unable to vote for any log but that of an operator without a state. That operator
+ * is then an interim leader: it leads until a majority has its log, and hands over.
+ */
 final class Electability {
     /** The time after a start within which running gateways reconnect. */
     private static final long GATEWAY_RECONNECT_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -18,12 +23,21 @@ final class Electability {
     private final Replica replica;
     private final ExecutionProgress progress;
     private final OrderPort orderPort;
+    private final StateMonitor stateMonitor;
     private final long createdNs;
     private volatile boolean isStopping;
     private boolean isElectable = true;
+    private boolean isInterimCandidate;
     private boolean isAwaitingGateways = true;
 
-    Electability(OperatorSpec spec, RaftNode raft, Replica replica, OrderPort orderPort, long nowNs) {
+    Electability(
+            OperatorSpec spec,
+            RaftNode raft,
+            Replica replica,
+            OrderPort orderPort,
+            StateMonitor stateMonitor,
+            long nowNs) {
+        this.stateMonitor = stateMonitor;
         this.spec = spec;
         this.raft = raft;
         this.replica = replica;
@@ -37,9 +51,15 @@ final class Electability {
                 && !isAwaitingGateways
                 && replica.isLoaded()
                 && (raft.getRole() == RaftRole.LEADER || !isLagging());
-        if (isNowElectable != isElectable) {
-            isElectable = isNowElectable;
-            raft.setElectable(isElectable);
+        boolean couldCampaign = isElectable || isInterimCandidate;
+        isElectable = isNowElectable;
+        isInterimCandidate = !isStopping
+                && !replica.isLoaded()
+                && (raft.getRole() == RaftRole.LEADER
+                        ? isInterimCandidate && raft.getCommitIndex() < raft.getTermStartIndex()
+                        : stateMonitor.isElectionBlocked());
+        if (couldCampaign != (isElectable || isInterimCandidate)) {
+            raft.setElectable(!couldCampaign);
         }
     }
 

@@ -163,6 +163,7 @@ final class OperatorReporter {
         }
         if (!replica.getControlEntries().isRetired()) {
             recoveryAlarms.addAlarms(alarms);
+            consensus.stateMonitor.addAlarms(alarms);
             consensus.witnesses.addAlarms(alarms, clock.nanoTime());
         }
         int rulesVersion = replica.getSubmittedState().getRulesVersion();
@@ -209,7 +210,9 @@ final class OperatorReporter {
     private void addLeaderAlarms(List<String> alarms) {
         long voterCount = 1
                 + IntStream.range(0, spec.getOperatorCount())
-                        .filter(peerId -> consensus.peers.isConnected(peerId) && raft.isVoter(peerId))
+                        .filter(peerId -> consensus.peers.isConnected(peerId)
+                                && raft.isVoter(peerId)
+                                && consensus.stateMonitor.hasRecentPeerState(peerId))
                         .count();
         if (voterCount <= spec.getMajorityCount()) {
             alarms.add("One more failure loses the majority: voterCount=" + voterCount);

@@ -62,6 +62,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .position(parts.catchUp.getPosition())
                 .targetPosition(parts.catchUp.getTargetPosition(peerId))
                 .defectMask(parts.importer == null ? 0 : parts.candidateHealth.getOwnMask(parts.clock.nanoTime()))
+                .hasState(FrameWriter.toFlag(parts.replica.isLoaded()))
+                .requiredSnapshotIndex(parts.restorer.getRequiredSnapshotIndex())
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -101,12 +103,11 @@ final class PeerProtocol implements OperatorLink.Handler {
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
-        if (parts.catchUp.applyPeerStatus(
-                peerId,
-                status.position(),
-                status.targetPosition(),
-                parts.sequencer.isAccepting(),
-                parts.clock.nanoTime())) {
+        // An earlier release sends no hasState.
+        boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
+        parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());
+        parts.raft.setPeerElectable(peerId, status.canLead() == Flag.YES);
+        if (parts.catchUp.applyPeerStatus(peerId, status, parts.sequencer.isAccepting(), parts.clock.nanoTime())) {
             LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
             parts.coordinator.requestEpochEnd();
         }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -104,9 +105,9 @@ public final class CatchUpPlanner {
      *
      * @param isAccepting whether this operator takes orders, and so can end an epoch
      */
-    public boolean applyPeerStatus(int peerId, long position, long targetPosition, boolean isAccepting, long nowNs) {
+    public boolean applyPeerStatus(int peerId, PeerStatusDecoder status, boolean isAccepting, long nowNs) {
         Peer peer = peers.get(peerId);
-        peer.position = position;
+        peer.position = status.position();
         peer.statusNs = nowNs;
         if (!isCurrent(peer)) {
             // On every operator, since a certificate needs a majority's saves.
@@ -114,15 +115,19 @@ public final class CatchUpPlanner {
         }
         if (peerId == raft.getLeaderId()) {
             leaderStatusNs = nowNs;
-            followTarget(targetPosition);
+            followTarget(status.targetPosition());
         }
         if (raft.getRole() != RaftRole.LEADER) {
             return false;
         }
         logIfCaughtUp(peer, nowNs);
         updateTarget(peer, nowNs);
-        boolean isEpochEndDue = publishTarget(peer, isAccepting, nowNs);
-        boolean isDeferred = peer.isTargetPublished && position == 0 && nowNs - peer.targetNs < MAX_DEFERRAL_NS;
+        // An announced handoff names its epoch, so an additional one would bring it forward.
+        boolean canEndEpoch =
+                isAccepting && !replica.getSubmittedState().getPhase().isPending();
+        boolean isEpochEndDue = publishTarget(peer, isAccepting, canEndEpoch, nowNs)
+                || (canEndEpoch && isSnapshotMissing(status.requiredSnapshotIndex(), nowNs));
+        boolean isDeferred = peer.isTargetPublished && peer.position == 0 && nowNs - peer.targetNs < MAX_DEFERRAL_NS;
         raft.deferCatchUp(peerId, isDeferred ? peer.deferredIndex : 0);
         return isEpochEndDue;
     }
@@ -207,7 +212,7 @@ public final class CatchUpPlanner {
     }
 
     /** Publishes a target only while its checkpoint exists or can be expected, and returns whether to end the epoch for it. */
-    private boolean publishTarget(Peer peer, boolean isAccepting, long nowNs) {
+    private boolean publishTarget(Peer peer, boolean isAccepting, boolean canEndEpoch, long nowNs) {
         SnapshotStatus status = snapshots.getStatus();
         boolean wasPublished = peer.isTargetPublished;
         peer.isTargetPublished = peer.position < peer.targetPosition;
@@ -217,7 +222,8 @@ public final class CatchUpPlanner {
         if (status.isSaving() && status.savedEpoch() < peer.awaitedEpoch) {
             peer.certificateDeadlineNs = nowNs + CERTIFICATE_TIMEOUT_NS;
         }
-        boolean canCertify = isAccepting && hasCurrentMajority(nowNs);
+        boolean needsEpochEnd = replica.getEpochMeter().getStartPosition() < peer.targetPosition;
+        boolean canCertify = (needsEpochEnd ? canEndEpoch : isAccepting) && hasCurrentMajority(nowNs);
         long saveTimeoutNs =
                 MIN_SAVE_TIMEOUT_NS + TimeUnit.SECONDS.toNanos(status.lastSnapshotBytes() / MIN_SAVE_BYTES_PER_SECOND);
         // A wait never resumes: the certificate may need this peer, whose load of an older snapshot must then finish.
@@ -227,12 +233,20 @@ public final class CatchUpPlanner {
         peer.isTargetPublished = canCertify && !peer.isWaitOver;
         // An engine takes no snapshot while its last one is being saved.
         boolean isCheckpointInProgress = status.isSaving() || status.savedEpoch() > status.certifiedEpoch();
-        boolean isEpochEndDue = canCertify
-                && !peer.hasEndedEpoch
-                && !isCheckpointInProgress
-                && replica.getEpochMeter().getStartPosition() < peer.targetPosition;
+        boolean isEpochEndDue = canCertify && !peer.hasEndedEpoch && !isCheckpointInProgress && needsEpochEnd;
         peer.hasEndedEpoch |= isEpochEndDue;
         return isEpochEndDue;
+    }
+
+    /**
+     * Returns whether a peer's log starts within the present epoch, so that it continues no snapshot, and a checkpoint is
+     * possible now. Such a log has lost its oldest files.
+     */
+    private boolean isSnapshotMissing(long requiredIndex, long nowNs) {
+        return requiredIndex > replica.getEpochMeter().getStartIndex()
+                && requiredIndex <= progress.getSubmittedIndex()
+                && !snapshots.getStatus().isSaving()
+                && hasCurrentMajority(nowNs);
     }
 
     /** Otherwise clients wait for the lagging peer, which should then load whatever exists. */

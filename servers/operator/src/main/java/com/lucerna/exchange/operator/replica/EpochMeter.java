@@ -7,12 +7,14 @@ import com.lucerna.exchange.operator.state.LogEntry;
 public final class EpochMeter {
     private long startTimeMs;
     private long startPosition;
+    private long startIndex;
     private long entryBytes;
     private long previousEntryBytes;
     private long previousEntryCount;
 
-    /** Starts an epoch after {@code state}, without a record of the one that ended there. */
-    void startEpoch(ClusterState state) {
+    /** Starts an epoch after {@code state} at log index {@code index}, without a record of the one that ended there. */
+    void startEpoch(ClusterState state, long index) {
+        startIndex = index;
         startTimeMs = state.getTimeMs();
         startPosition = state.getPosition();
         entryBytes = 0;
@@ -22,14 +24,18 @@ public final class EpochMeter {
         entryBytes += lengthBytes;
     }
 
-    void endEpoch(ClusterState state) {
+    void endEpoch(ClusterState state, long index) {
         previousEntryBytes = entryBytes;
         previousEntryCount = state.getPosition() - startPosition;
-        startEpoch(state);
+        startEpoch(state, index);
     }
 
     public long getStartTimeMs() {
         return startTimeMs;
+    }
+
+    long getStartIndex() {
+        return startIndex;
     }
 
     long getStartPosition() {

@@ -81,10 +81,10 @@ public final class Replica {
 
         baseEpoch = restored.cluster().getEndedEpoch();
         basePosition = submittedState.getPosition();
-        epochMeter.startEpoch(submittedState);
         boolean isAlignedWithLog = restored.address().generation() == generation;
         long index = isAlignedWithLog ? restored.address().index() : 0;
         long term = isAlignedWithLog ? restored.address().term() : 0;
+        epochMeter.startEpoch(submittedState, index);
         progress.resetTo(
                 term, index, basePosition, submittedState.getTimeMs(), isAlignedWithLog ? index : logBaseIndex);
         controlEntries.startAt(index, submittedState);
@@ -144,7 +144,7 @@ public final class Replica {
             if (submittedState.applyEntry(entry) && entry.getKind() != EntryKind.BATCH) {
                 controlEntries.addEntry(index, entry, submittedState);
                 if (entry.getKind().isEpochEnd()) {
-                    epochMeter.endEpoch(submittedState);
+                    epochMeter.endEpoch(submittedState, index);
                 }
             }
             slot = pipeline.claimSlot(Slot.Kind.ENTRY, index, reader.getTerm());

@@ -101,6 +101,8 @@ public final class StateRestorer {
                 replica.isLoaded() ? Math.min(progress.getSubmittedIndex(), raft.getCommitIndex()) : requestedIndex;
         if (requestedReason == null && reachableIndex < minIndex) {
             requestRestore(replica.isLoaded() ? 0 : request.minPosition(), "the log is pruned to index=" + minIndex);
+        } else if (requestedReason == null && restore != null && !restore.isDone() && minIndex < requestedIndex) {
+            requestedReason = "the leader has the entries after index=" + minIndex;
         }
         if (requestedReason != null) {
             abandonRestore();
@@ -197,6 +199,11 @@ public final class StateRestorer {
                     restored -> restored.ifPresent(epoch -> epoch.engine().close()));
             restore = null;
         }
+    }
+
+    /** Returns the lowest log index of a snapshot that the restore in progress accepts, or 0. */
+    public long getRequiredSnapshotIndex() {
+        return restore == null ? 0 : request.minIndex();
     }
 
     public int getDivergenceCount() {

@@ -69,6 +69,6 @@ public interface SnapshotService {
     /** Returns whether the volume has room for a snapshot, and has had no I/O error since the last one. */
     boolean canSaveSnapshot();
 
-    /** Describes the registered checkpoints that this operator did not compute. */
+    /** Describes the registered checkpoints that this operator did not compute, and a recent I/O error. */
     List<String> listCheckpointAlarms();
 }

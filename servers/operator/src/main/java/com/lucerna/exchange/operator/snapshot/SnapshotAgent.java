@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
@@ -218,7 +219,8 @@ public final class SnapshotAgent implements Agent, SnapshotService {
 
     @Override
     public List<String> listCheckpointAlarms() {
-        return auditor.listAlarms();
+        return Stream.concat(auditor.listAlarms().stream(), volumeHealth.findAlarm().stream())
+                .toList();
     }
 
     @Override
@@ -236,7 +238,7 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             }
         } catch (UncheckedIOException e) {
             ioErrorCount.add(1);
-            volumeHealth.recordIoError(status);
+            volumeHealth.recordIoError(status, e);
             LOGGER.error("I/O error on the snapshot volume: {}", e.toString());
         }
         return workCount;

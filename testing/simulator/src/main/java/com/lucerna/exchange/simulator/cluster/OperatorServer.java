@@ -332,6 +332,19 @@ public final class OperatorServer extends Server {
         return restart;
     }
 
+    /** Deletes the oldest files of the log during a power cut, and returns the restart. */
+    public Runnable deleteOldestLogSegments(int segmentCount) {
+        Runnable restart = cutPower();
+        MemoryVolume content = disks.getFirst().copyContent();
+        content.listNames().stream()
+                .filter(name -> name.startsWith("segment-"))
+                .sorted()
+                .limit(segmentCount)
+                .forEach(content::delete);
+        disks.getFirst().restoreContent(content);
+        return restart;
+    }
+
     public Runnable flipLogBit() {
         return flipLogBit("");
     }

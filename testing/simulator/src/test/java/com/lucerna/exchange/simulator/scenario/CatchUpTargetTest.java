@@ -73,4 +73,24 @@ class CatchUpTargetTest {
             followers.getFirst().kill().run();
         });
     }
+
+    @Test
+    void wipedFollowerDoesNotBringAnAnnouncedHandoffForward() {
+        assertPasses(3, 6_000, simulation -> {
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            upgrade.announce();
+            upgrade.runToStep(Upgrade.Step.ANNOUNCED);
+            OperatorServer leader = getLeader(simulation);
+            long epoch = leader.createReport().epoch();
+            simulation.workload.placeRestingOrders(3_000);
+
+            OperatorServer wiped = listFollowers(simulation).getFirst();
+            wiped.wipeDisks().run();
+            simulation.waitUntil("the rejoin", () -> wiped.matchesReport(OperatorReport::hasRecovered));
+
+            assertThat(leader.createReport().epoch()).isEqualTo(epoch);
+            upgrade.finish(upgrade.waitForOutcome());
+        });
+    }
 }

@@ -3,23 +3,24 @@ package com.lucerna.exchange.simulator.scenario;
 import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntraced;
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static com.lucerna.exchange.simulator.scenario.Scripts.getLeader;
+import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.engine.DivergentEngine;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** One operator that cannot load its state must not stop a healthy majority (P8). */
 class MissingStateTest {
     private static final long STALL_MS = 3_600_000;
+    private static final long LONG_EPOCH_MS = 12_000;
 
     @Test
-    @ExpectedFailure(bug = "core-01", message = "the leader of two healthy operators")
     void majorityElectsALeaderWhileTheLongestLogHasNoState() {
         assertPassesUntraced(createShape(1_000, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);
@@ -43,13 +44,15 @@ class MissingStateTest {
             assertThat(simulation.getActiveCluster().findLeader())
                     .as("the leader of two healthy operators")
                     .isNotNull();
+            assertThat(leader.createReport().alarms()).anyMatch(alarm -> alarm.contains("has had no state"));
+            assertThat(getLeader(simulation).createReport().alarms())
+                    .anyMatch(alarm -> alarm.contains("One more failure loses the majority"));
             repairDisk.run();
             restartGateway.run();
         });
     }
 
     @Test
-    @ExpectedFailure(bug = "core-02", message = "the state of a follower whose download fails")
     void followerReplaysItsOwnLogWhenADownloadFails() {
         assertPassesUntraced(createShape(15_000, 16 << 20), simulation -> {
             simulation.waitUntilHealthy();
@@ -68,13 +71,13 @@ class MissingStateTest {
             assertThat(report.execution().isLoaded())
                     .as("the state of a follower whose download fails, with log=%s", report.log())
                     .isTrue();
+            assertThat(report.alarms()).anyMatch(alarm -> alarm.contains("I/O error"));
             repairDisk.run();
         });
     }
 
     /** Without the earlier reboot of the other follower, the diverged one restores at once. */
     @Test
-    @ExpectedFailure(bug = "kb13", message = "the gap with a diverged follower")
     void divergedFollowerRestoresWhileTheLeaderIsDown() {
         assertPassesUntraced(createShape(1_500, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);
@@ -108,5 +111,72 @@ class MissingStateTest {
                     .isLessThanOrEqualTo(1_000);
             restart.run();
         });
+    }
+
+    @Test
+    void majorityElectsALeaderInTheFirstEpochWhileTheLongestLogHasNoState() {
+        assertPassesUntraced(createShape(LONG_EPOCH_MS, 16 << 20), simulation -> {
+            Runnable repair = restartAllWithFaultOnLongestLog(simulation, leader -> leader.slowDisks(0, STALL_MS));
+            simulation.runForMs(4_000);
+
+            assertThat(simulation.getActiveCluster().findLeader()).isNotNull();
+            repair.run();
+        });
+    }
+
+    @Test
+    void followerWithoutItsOldestLogFileHasAStateBeforeTheScheduledEpochEnd() {
+        assertPassesUntraced(createShape(LONG_EPOCH_MS, 16 << 20), simulation -> {
+            continueLogsInNewFiles(simulation);
+            OperatorServer follower = listFollowers(simulation).getFirst();
+            follower.deleteOldestLogSegments(2).run();
+            simulation.runForMs(2_000);
+
+            assertThat(follower.createReport().execution().isLoaded()).isTrue();
+            assertThat(follower.createReport().log().baseIndex()).isPositive();
+        });
+    }
+
+    /** With a gateway down, the others can vote only because that log still counts as evidence. */
+    @Test
+    void allOperatorsHaveAStateAfterTheLongestLogLosesItsOldestFile() {
+        assertPassesUntraced(createShape(LONG_EPOCH_MS, 16 << 20), simulation -> {
+            continueLogsInNewFiles(simulation);
+            Runnable repair = restartAllWithFaultOnLongestLog(simulation, leader -> {
+                leader.deleteOldestLogSegments(2).run();
+                return () -> {};
+            });
+            simulation.runForMs(5_000);
+
+            assertThat(simulation.getActiveCluster().findLeader()).isNotNull();
+            assertThat(simulation.getActiveCluster().listReports())
+                    .allMatch(report -> report.execution().isLoaded());
+            repair.run();
+        });
+    }
+
+    /** The first file is from the formatting and has no entry, so the second holds all entries before this restart. */
+    private static void continueLogsInNewFiles(Simulation simulation) {
+        simulation.waitUntilHealthy();
+        injectOnAll(simulation, OperatorServer::kill).run();
+        simulation.waitUntilHealthy();
+    }
+
+    /** Restarts all operators, but not one of the gateways. Returns the action that ends both faults. */
+    private static Runnable restartAllWithFaultOnLongestLog(
+            Simulation simulation, Function<OperatorServer, Runnable> fault) {
+        simulation.workload.setTrading(true);
+        simulation.runForMs(300);
+        OperatorServer leader = getLeader(simulation);
+        List<Runnable> restarts =
+                listFollowers(simulation).stream().map(OperatorServer::cutPower).toList();
+        simulation.runForMs(50);
+        Runnable restartLeader = leader.cutPower();
+        simulation.workload.setTrading(false);
+        Runnable restartGateway = simulation.gateways.getLast().kill();
+        Runnable repair = fault.apply(leader);
+        restarts.forEach(Runnable::run);
+        restartLeader.run();
+        return FaultInjector.combineActions(List.of(repair, restartGateway));
     }
 }

@@ -22,6 +22,9 @@ public final class SnapshotPeer implements LinkListener {
     private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A server sends a summary every 500 ms. Only a write detects a link to a host that has rebooted. */
+    private static final long PROBE_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(750);
+
     /** One chunk of a large state can keep this thread busy for longer than the timeout, which is not the peer's silence. */
     private static final long MAX_COUNTED_CYCLE_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -38,6 +41,7 @@ public final class SnapshotPeer implements LinkListener {
     private long lastCycleNs;
     private boolean isContacted;
     private boolean hasSummary;
+    private boolean isProbeSent;
     /** The time of the next connection attempt or, while there is a link, of its timeout. */
     private long deadlineNs;
 
@@ -103,6 +107,11 @@ public final class SnapshotPeer implements LinkListener {
                     nowNs + SILENCE_TIMEOUT_NS, deadlineNs + Math.max(0, nowNs - lastCycleNs - MAX_COUNTED_CYCLE_NS));
         }
         lastCycleNs = nowNs;
+        if (hasSummary && !isProbeSent && deadlineNs - nowNs < SILENCE_TIMEOUT_NS - PROBE_SILENCE_NS) {
+            isProbeSent = true;
+            // No snapshot has epoch 0, so the reply is empty.
+            sendRequest(0, SnapshotFrame.MANIFEST_INDEX);
+        }
         if (nowNs < deadlineNs) {
             return;
         }
@@ -132,6 +141,7 @@ public final class SnapshotPeer implements LinkListener {
     @Override
     public void onFrame(Link sourceLink, DirectBuffer buffer, int offset, int length) {
         deadlineNs = clock.nanoTime() + SILENCE_TIMEOUT_NS;
+        isProbeSent = false;
         int payloadOffset = offset + SnapshotFrame.HEADER_BYTES;
         int payloadLength = length - SnapshotFrame.HEADER_BYTES;
         try {

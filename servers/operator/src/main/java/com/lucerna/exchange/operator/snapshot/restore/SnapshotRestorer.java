@@ -39,6 +39,9 @@ public final class SnapshotRestorer {
     private static final long IO_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     /** Longer than a link's timeout, after which its requests move to other peers. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(7);
+    /** The silence that ends an optional download. Clients may be waiting for this operator. */
+    private static final long OPTIONAL_DOWNLOAD_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
     /** An awaited snapshot that no peer saves for this long will not come soon, so the newest that exists is loaded. */
     private static final long DRAFT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -69,6 +72,12 @@ public final class SnapshotRestorer {
 
     /** The last time at which no snapshot was awaited, or a peer was saving one. */
     private long lastSaveEvidenceNs;
+
+    /** Whether a download of the present request has failed on this volume, so that a replay is preferred to another. */
+    private boolean hasDownloadFailed;
+
+    /** The time of the last chunk of the load, or of the first request for its manifest. */
+    private long lastProgressNs;
 
     private long deadlineNs;
     private int manifestRequestCount;
@@ -134,6 +143,7 @@ public final class SnapshotRestorer {
 
     private void cancelRequest() {
         failedEpochs.clear();
+        hasDownloadFailed = false;
         if (restore != null) {
             restore.result().cancel(false);
             restore = null;
@@ -161,11 +171,21 @@ public final class SnapshotRestorer {
             abandonRestore();
             return 1;
         } catch (UncheckedIOException e) {
-            closeLoader();
-            closeDraft();
-            deadlineNs = clock.nanoTime() + IO_RETRY_INTERVAL_NS;
+            abandonFailedLoad();
             throw e;
         }
+    }
+
+    /** Makes the next choice another snapshot, and frees the space that it may need. */
+    private void abandonFailedLoad() {
+        deadlineNs = clock.nanoTime() + (hasDownloadFailed ? IO_RETRY_INTERVAL_NS : 0);
+        hasDownloadFailed = true;
+        if (loader != null && !loader.isDownload()) {
+            failedEpochs.add(loader.getEpoch());
+        }
+        closeLoader();
+        closeDraft();
+        store.deleteWorkFiles();
     }
 
     public void receiveReply(SnapshotPeer peer, SnapshotFrame frame, DirectBuffer buffer, int offset, int length) {
@@ -187,9 +207,9 @@ public final class SnapshotRestorer {
         }
     }
 
-    /** Returns the awaited position, or 0 if the wait has timed out. */
+    /** Returns the awaited position, or 0 if the wait has timed out or this volume cannot take that snapshot. */
     private long updateAwaitedPosition() {
-        long minPosition = awaitedPosition;
+        long minPosition = hasDownloadFailed ? 0 : awaitedPosition;
         long nowNs = clock.nanoTime();
         if (!isAwaitingCertificate(minPosition)
                 || peers.stream()
@@ -265,23 +285,52 @@ public final class SnapshotRestorer {
         }
         deadlineNs = nowNs + SELECTION_INTERVAL_NS;
         RestoreRequest request = current.request();
-        Optional<SnapshotManifest> local = store.getManifests().stream()
-                .filter(manifest -> isAcceptable(manifest.header(), request))
-                .findFirst();
+        if (requestedHeader != null && isOptionalDownloadStalled(request)) {
+            abandonStalledEpoch(requestedHeader.getEpoch());
+        }
+        Optional<SnapshotManifest> local = findLocalSnapshot(request);
         // Downloading a later snapshot is quicker than replaying the epochs before it.
         long localEpoch = local.map(SnapshotManifest::getEpoch).orElse(0L);
         Optional<SnapshotHeader> offer = findOffer(request, true).filter(header -> header.getEpoch() > localEpoch);
-        if (offer.isPresent()) {
+        if (offer.isPresent() && !(hasDownloadFailed && canRestoreLocally(request))) {
             requestManifest(offer.get());
         } else if (local.isPresent()) {
             loadLocalSnapshot(current, local.get());
-        } else if (lineage.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0) {
+        } else if (isGenesisAcceptable(request)) {
             finishRestore(current, Optional.empty());
         } else {
             findOffer(request, false).ifPresentOrElse(this::requestManifest, failedEpochs::clear);
             return 0;
         }
         return 1;
+    }
+
+    private Optional<SnapshotManifest> findLocalSnapshot(RestoreRequest request) {
+        return store.getManifests().stream()
+                .filter(manifest -> isAcceptable(manifest.header(), request))
+                .findFirst();
+    }
+
+    private boolean isGenesisAcceptable(RestoreRequest request) {
+        return lineage.sourceCluster() == null && request.minIndex() == 0 && request.minPosition() == 0;
+    }
+
+    private boolean canRestoreLocally(RestoreRequest request) {
+        return isGenesisAcceptable(request) || findLocalSnapshot(request).isPresent();
+    }
+
+    /** A download is optional if no leader asks for it, and a replay can replace it. Its holders may have failed unnoticed. */
+    private boolean isOptionalDownloadStalled(RestoreRequest request) {
+        return awaitedPosition == 0
+                && clock.nanoTime() - lastProgressNs > OPTIONAL_DOWNLOAD_TIMEOUT_NS
+                && canRestoreLocally(request);
+    }
+
+    private void abandonStalledEpoch(long epoch) {
+        LOGGER.warn("no peer supplies the next chunk of epoch={}; choosing a snapshot again", epoch);
+        failedEpochs.add(epoch);
+        deadlineNs = clock.nanoTime();
+        closeLoader();
     }
 
     private void loadLocalSnapshot(Restore current, SnapshotManifest manifest) {
@@ -339,6 +388,7 @@ public final class SnapshotRestorer {
         List<SnapshotPeer> holders = peers.stream()
                 .filter(peer -> peer.getSummary().hasSnapshot(header.checkpoint()))
                 .toList();
+        lastProgressNs = header.equals(requestedHeader) ? lastProgressNs : clock.nanoTime();
         requestedHeader = header;
         deadlineNs = clock.nanoTime() + ChunkFetcher.STALL_TIMEOUT_NS;
         holders.get(Math.floorMod(manifestRequestCount++, holders.size()))
@@ -366,7 +416,7 @@ public final class SnapshotRestorer {
                 isDownload,
                 target.getLoadedCount());
         loader = new SnapshotLoader(manifest, isDownload, store, target, new ChunkFetcher(manifest, peers, clock));
-        deadlineNs = clock.nanoTime() + STALL_TIMEOUT_NS;
+        lastProgressNs = clock.nanoTime();
     }
 
     private int advanceLoader(Restore current, SnapshotLoader activeLoader) {
@@ -375,16 +425,13 @@ public final class SnapshotRestorer {
             return 1;
         }
         if (activeLoader.loadNextChunk()) {
-            deadlineNs = clock.nanoTime() + STALL_TIMEOUT_NS;
+            lastProgressNs = clock.nanoTime();
             return 1;
         }
-        if (clock.nanoTime() >= deadlineNs
-                || (activeLoader.isDownload() && !activeLoader.getFetcher().hasHolder())) {
-            LOGGER.warn(
-                    "no peer supplies the next chunk of epoch={}; choosing a snapshot again", activeLoader.getEpoch());
-            failedEpochs.add(activeLoader.getEpoch());
-            deadlineNs = clock.nanoTime();
-            closeLoader();
+        if (clock.nanoTime() - lastProgressNs >= STALL_TIMEOUT_NS
+                || (activeLoader.isDownload()
+                        && (!activeLoader.getFetcher().hasHolder() || isOptionalDownloadStalled(current.request())))) {
+            abandonStalledEpoch(activeLoader.getEpoch());
         }
         return 0;
     }

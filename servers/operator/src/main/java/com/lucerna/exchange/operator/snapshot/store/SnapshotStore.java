@@ -169,6 +169,13 @@ public final class SnapshotStore {
         return volume.listNames().contains(name) ? volume.open(name) : volume.create(name);
     }
 
+    /** Frees the space of the scratch and download files. No save or download may be in progress. */
+    public void deleteWorkFiles() {
+        volume.listNames().stream()
+                .filter(name -> name.equals(SCRATCH_NAME) || name.equals(DOWNLOAD_NAME))
+                .forEach(volume::delete);
+    }
+
     /** Turns the complete chunk file {@code chunkFileName} into a snapshot; a download has no {@code leaves}. */
     public void commitSnapshot(String chunkFileName, SnapshotManifest manifest, @Nullable WithdrawalLeaves leaves) {
         long epoch = manifest.getEpoch();
