@@ -1,6 +1,6 @@
 # core-03: A follower that the majority needs fills its log, and no checkpoint can free it
 
-State: open.
+State: fixed.
 
 An independent model tester found it on real processes.
 
@@ -9,7 +9,13 @@ epoch end, so trading never resumed.
 
 **Cause.** Admission, the early epoch end and the reserve in `Sequencer` look only at the leader's own log.
 
-No fix has been tried yet.
+**Fix.** `PeerStatus` carries each operator's free bytes and budget. `ClusterLogSpace` subtracts what the leader has appended since a report, and the
+leader applies every threshold to the lowest free share among itself and the followers that a majority needs. A follower outside the majority causes
+no refusal, but gets an early epoch end so that it stays a spare. If its log fills anyway, it loads the next checkpoint, and does not wait until it is
+twice the replay limit behind.
 
-**Test.** `SmallLogVolumeTest.tradingResumesAfterARequiredFollowerRunsShortOfLogSpace`, an expected failure. Its script passes if the leader's volume
-is as small.
+**Cost.** Two more fields in `PeerStatus`. One small log volume makes the whole cluster take checkpoints more often. A follower of an earlier release
+reports no space, and counts as having enough.
+
+**Tests.** `SmallLogVolumeTest.tradingResumesAfterARequiredFollowerRunsShortOfLogSpace`, `followerWithASmallVolumeStaysAbleToCompleteAMajority` and
+`fullFollowerThatTheMajorityDoesNotNeedCausesNoRefusal`.

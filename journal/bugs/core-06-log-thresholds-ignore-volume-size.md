@@ -1,6 +1,6 @@
 # core-06: The thresholds of log space ignore the size of the volume
 
-State: open.
+State: fixed.
 
 An independent model tester found it on real processes.
 
@@ -10,7 +10,10 @@ An independent model tester found it on real processes.
 **Cause.** The volume limits the free bytes, but each threshold of `LogSpace` is a share of `max_bytes`. Under 1.4 GiB free no follower offers to
 lead, and under 573 MiB new orders are refused.
 
-No fix has been tried yet.
+**Fix.** The thresholds are shares of the size that the log can reach: `max_bytes`, or its present files plus the volume's free space if that is less.
+The alarm still compares with `max_bytes`, so a small volume is reported. A nearly full volume has a high free share of a tiny budget, so a new
+cluster also needs 256 MiB, or 8% of `max_bytes` if that is less, to take over.
 
-**Test.** `SmallLogVolumeTest.leaderWithoutGatewaysHandsOverOnSmallVolumes` and `almostEmptyLogAcceptsOrdersOnSmallVolumes`, expected failures. Both
-scripts pass if `max_bytes` is the volume's size.
+**Cost.** The log can use more of a small volume that it shares with other files.
+
+**Tests.** `SmallLogVolumeTest.leaderWithoutGatewaysHandsOverOnSmallVolumes` and `almostEmptyLogAcceptsOrdersOnSmallVolumes`.

@@ -191,6 +191,8 @@
     <field name="defectMask" id="60" type="OptionalInt32" sinceVersion="3" description="In a new cluster, the bits of the sender's ReadinessDefects"/>
     <field name="hasState" id="70" type="Flag" sinceVersion="3"/>
     <field name="requiredSnapshotIndex" id="71" type="OptionalInt64" sinceVersion="3" description="While the sender has no state, the lowest log index of a snapshot that its log continues"/>
+    <field name="logFreeBytes" id="72" type="OptionalInt64" sinceVersion="3"/>
+    <field name="logBudgetBytes" id="73" type="OptionalInt64" sinceVersion="3" description="The size that the sender's log can reach on its volume"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

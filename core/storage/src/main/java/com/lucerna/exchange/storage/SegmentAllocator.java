@@ -43,10 +43,11 @@ final class SegmentAllocator {
     private volatile boolean hasChanged = true;
     private volatile boolean isRepaired;
     private volatile boolean isWriterWaiting;
-    private volatile Space space = new Space(0, null);
+    private volatile Space space = new Space(0, 0, null);
 
     /** {@code freeBytes} counts {@code activeSegment} as empty. */
-    private record Space(long freeBytes, @Nullable Segment activeSegment) {}
+    private record Space(
+            long capacityBytes, long freeBytes, @Nullable Segment activeSegment) {}
 
     SegmentAllocator(
             Volume volume, LogSettings settings, RecoveredLog log, Runnable wakeWriter, Runnable wakeAllocator) {
@@ -100,6 +101,11 @@ final class SegmentAllocator {
     long getFreeBytes() {
         Space current = space;
         return current.freeBytes() - (current.activeSegment() == null ? 0 : current.activeSegment().usedBytes);
+    }
+
+    /** Returns the size that all segments together can reach. Any thread may call it. */
+    long getCapacityBytes() {
+        return space.capacityBytes();
     }
 
     // Called by the background agent.
@@ -226,7 +232,10 @@ final class SegmentAllocator {
             sealedBytes += segments.get(position).segment().sizeBytes;
         }
         long capacityBytes = Math.min(settings.maxBytes(), totalBytes + volume.getFreeBytes());
-        space = new Space(capacityBytes - sealedBytes - (long) RESERVED_COUNT * settings.segmentBytes(), activeSegment);
+        space = new Space(
+                capacityBytes,
+                capacityBytes - sealedBytes - (long) RESERVED_COUNT * settings.segmentBytes(),
+                activeSegment);
     }
 
     private List<Segment> listSegments() {

@@ -125,6 +125,11 @@ public final class SegmentedLog implements RaftLog, AutoCloseable {
         return Math.max(0, allocator.getFreeBytes() - cache.getPendingBytes());
     }
 
+    /** Returns {@code max_bytes}, or less if the volume has no space for that. Any thread may call it. */
+    public long getCapacityBytes() {
+        return allocator.getCapacityBytes();
+    }
+
     /**
      * Returns 0, or an index before the checkpoint through which the log must be pruned, because a record there is invalid.
      * Until then a read of such a record never completes.

@@ -114,13 +114,22 @@ final class ConsensusAgent implements Agent {
         if (nowNs - nextHousekeepingNs >= 0) {
             nextHousekeepingNs = nowNs + HOUSEKEEPING_INTERVAL_NS;
             parts.catchUp.expireTarget(nowNs);
-            if (parts.sequencer.isAccepting() && parts.catchUp.isEpochSplitDue()) {
+            if (parts.sequencer.isAccepting() && (parts.catchUp.isEpochSplitDue() || isEpochEndDueForFollower())) {
                 parts.coordinator.requestEpochEnd();
+            }
+            if (parts.logSpace.isExhausted()) {
+                parts.catchUp.skipToCheckpoint();
             }
             parts.pruner.pruneLog();
             parts.coordinator.certifyAbortIfDue();
             reportUpdater.run();
         }
+    }
+
+    private boolean isEpochEndDueForFollower() {
+        return parts.catchUp.canEndEpochForSpare()
+                && parts.clusterLogSpace.isEpochTooLargeForAnyFollower(
+                        parts.replica.getEpochMeter().getEntryBytes());
     }
 
     @Override

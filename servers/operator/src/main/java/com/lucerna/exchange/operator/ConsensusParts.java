@@ -22,6 +22,7 @@ import com.lucerna.exchange.operator.replica.CommitWitnesses;
 import com.lucerna.exchange.operator.replica.OutputVerifier;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
+import com.lucerna.exchange.operator.sequencer.ClusterLogSpace;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
@@ -51,6 +52,7 @@ final class ConsensusParts {
     final StateRestorer restorer;
     final LogClock logClock;
     final LogSpace logSpace;
+    final ClusterLogSpace clusterLogSpace;
     final OrderPort orderPort;
     final CandidateLinks candidates;
     final HandoffCoordinator coordinator;
@@ -125,7 +127,8 @@ final class ConsensusParts {
                 engineDecorator);
         appender = new LogAppender(spec, raft, replica, runtime.metrics());
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
-        sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, logSpace);
+        clusterLogSpace = new ClusterLogSpace(spec, raft, appender, logSpace);
+        sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, clusterLogSpace);
         witnesses = new CommitWitnesses(spec, raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
         fitness = new FitnessMonitor(spec, raft, gateways, appender::getDoneBytes, clock.nanoTime());

@@ -191,8 +191,9 @@ final class OperatorReporter {
             alarms.add("The snapshot file=" + fileName + " was damaged; check this operator's disk.");
         }
         consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
-        if (consensus.logSpace.isClosedToPins()) {
-            alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " until a checkpoint is signed.");
+        if (consensus.logSpace.isAlarmDue()) {
+            alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " of budgetBytes="
+                    + consensus.logSpace.getBudgetBytes() + " until a checkpoint is signed.");
         }
         if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
             alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());

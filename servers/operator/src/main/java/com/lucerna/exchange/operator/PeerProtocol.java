@@ -64,6 +64,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .defectMask(parts.importer == null ? 0 : parts.candidateHealth.getOwnMask(parts.clock.nanoTime()))
                 .hasState(FrameWriter.toFlag(parts.replica.isLoaded()))
                 .requiredSnapshotIndex(parts.restorer.getRequiredSnapshotIndex())
+                .logFreeBytes(parts.logSpace.getFreeBytes())
+                .logBudgetBytes(parts.logSpace.getBudgetBytes())
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -106,6 +108,8 @@ final class PeerProtocol implements OperatorLink.Handler {
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());
+        parts.clusterLogSpace.recordPeerSpace(
+                peerId, status.logFreeBytes(), status.logBudgetBytes(), hasState, parts.clock.nanoTime());
         parts.raft.setPeerElectable(peerId, status.canLead() == Flag.YES);
         if (parts.catchUp.applyPeerStatus(peerId, status, parts.sequencer.isAccepting(), parts.clock.nanoTime())) {
             LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());
@@ -152,5 +156,6 @@ final class PeerProtocol implements OperatorLink.Handler {
         parts.fitness.resetPeer(peerId);
         parts.candidateHealth.resetPeer(peerId);
         parts.raft.onLinkClosed(peerId);
+        parts.clusterLogSpace.resetPeer(peerId, parts.clock.nanoTime());
     }
 }

@@ -31,7 +31,7 @@ final class StatusPublisher {
                 parts.raft.getTerm(),
                 getRole(),
                 parts.sequencer.getAdmission(nowNs),
-                parts.logSpace.isClosedToNewOrders(),
+                parts.clusterLogSpace.getLimitingSpace().isClosedToNewOrders(),
                 nextGeneration > spec.getGeneration() ? nextGeneration : 0);
         parts.orderPort.publishStatus(orderStatus, parts.replica.getProgress().getVerifiedPosition(), nowNs);
     }

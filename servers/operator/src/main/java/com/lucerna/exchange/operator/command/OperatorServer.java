@@ -117,7 +117,10 @@ final class OperatorServer {
                         SystemEpochClock.INSTANCE,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         metrics),
-                new OperatorLog(log, new LogSpace(log::getFreeBytes, logSettings.maxBytes()), log::getDamagedIndex),
+                new OperatorLog(
+                        log,
+                        new LogSpace(log::getFreeBytes, log::getCapacityBytes, logSettings.maxBytes()),
+                        log::getDamagedIndex),
                 new CheckpointResources(
                         volumes.snapshotVolume(),
                         deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS),

@@ -91,7 +91,7 @@ public final class CandidateHealth {
     private int getBlockingMask() {
         return ReadinessDefect.NO_STATE.toMask(!replica.isLoaded() || !raft.isRecovered())
                 | ReadinessDefect.DIVERGED.toMask(hasDiverged())
-                | ReadinessDefect.LOG_SPACE.toMask(logSpace.isClosedToNewOrders())
+                | ReadinessDefect.LOG_SPACE.toMask(logSpace.isTooSmallForTakeover())
                 | ReadinessDefect.SNAPSHOT_VOLUME.toMask(!snapshots.canSaveSnapshot());
     }
 

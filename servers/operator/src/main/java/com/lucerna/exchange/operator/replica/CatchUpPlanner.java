@@ -47,6 +47,7 @@ public final class CatchUpPlanner {
     private final List<Peer> peers;
     private long leaderStatusNs;
     private long skippedTargetPosition;
+    private long skippedCertifiedPosition;
 
     /** Stands in for the start of the first epoch, which no entry marks. */
     private long firstTimeMs;
@@ -158,6 +159,30 @@ public final class CatchUpPlanner {
                     replica.getEpochMeter().getEntryBytes());
         }
         return isDue;
+    }
+
+    /** Returns whether the active leader can afford a checkpoint that only a follower outside the majority needs. */
+    public boolean canEndEpochForSpare() {
+        ClusterState state = replica.getSubmittedState();
+        SnapshotStatus status = snapshots.getStatus();
+        return !state.getPhase().isPending()
+                && !status.isSaving()
+                && state.getTimeMs() - replica.getEpochMeter().getStartTimeMs() >= 2 * status.lastSaveDurationMs();
+    }
+
+    /** On a follower with a full log, loads a checkpoint that the log cannot reach, which replaces the log. */
+    public void skipToCheckpoint() {
+        long certifiedPosition = snapshots.getStatus().certifiedPosition();
+        if (replica.isLoaded()
+                && raft.getRole() == RaftRole.FOLLOWER
+                && progress.getSubmittedIndex() >= raft.getCommitIndex()
+                && getPosition() < certifiedPosition
+                && certifiedPosition != skippedCertifiedPosition
+                && replica.getControlEntries().isActivated()
+                && !replica.getControlEntries().isRetired()) {
+            skippedCertifiedPosition = certifiedPosition;
+            restorer.requestRestore(0, "its log is full before the checkpoint at position=" + certifiedPosition);
+        }
     }
 
     /** Ends the wait for the checkpoint of a leader that has fallen silent. Call it periodically. */

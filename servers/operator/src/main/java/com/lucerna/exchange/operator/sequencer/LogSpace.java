@@ -4,15 +4,35 @@ import java.util.function.LongSupplier;
 
 /**
  * The thresholds of the log's disk budget, in the order in which they are reached. The last part is reserved for epoch
- * ends and elections, because only a new checkpoint lets the log be pruned.
+ * ends and elections, because only a new checkpoint lets the log be pruned. The budget is the part of {@code max_bytes} that
+ * the volume has space for.
  */
 public final class LogSpace {
-    private final LongSupplier freeBytesSupplier;
-    private final long budgetBytes;
+    /** A new cluster with this much free space can take over, whatever its {@code max_bytes}. */
+    private static final long MIN_TAKEOVER_FREE_BYTES = 256 << 20;
 
-    public LogSpace(LongSupplier freeBytesSupplier, long budgetBytes) {
+    private final LongSupplier freeBytesSupplier;
+    private final LongSupplier budgetBytesSupplier;
+    private final long maxBytes;
+
+    public LogSpace(LongSupplier freeBytesSupplier, LongSupplier budgetBytesSupplier, long maxBytes) {
         this.freeBytesSupplier = freeBytesSupplier;
-        this.budgetBytes = budgetBytes;
+        this.budgetBytesSupplier = budgetBytesSupplier;
+        this.maxBytes = maxBytes;
+    }
+
+    public long getBudgetBytes() {
+        return budgetBytesSupplier.getAsLong();
+    }
+
+    /** Returns whether the administrator should add space, which a small volume causes too. */
+    public boolean isAlarmDue() {
+        return getFreeBytes() < maxBytes / 100 * 20;
+    }
+
+    /** A nearly full volume leaves a small budget, so its free share alone does not show that a cluster can serve. */
+    public boolean isTooSmallForTakeover() {
+        return isClosedToNewOrders() || getFreeBytes() < Math.min(maxBytes / 100 * 8, MIN_TAKEOVER_FREE_BYTES);
     }
 
     public long getFreeBytes() {
@@ -26,7 +46,7 @@ public final class LogSpace {
 
     /** Returns whether an epoch of {@code entryBytes} must end now, so that its checkpoint frees space in time. */
     boolean isEpochTooLarge(long entryBytes) {
-        return entryBytes > budgetBytes / 4 && isFreeShareBelow(25);
+        return entryBytes > getBudgetBytes() / 4 && isFreeShareBelow(25);
     }
 
     /** Returns whether the log is pruned even if a rejoining or importing operator needs it. */
@@ -42,11 +62,15 @@ public final class LogSpace {
         return isFreeShareBelow(4);
     }
 
-    boolean isExhausted() {
+    public boolean isExhausted() {
         return isFreeShareBelow(2);
     }
 
+    double getFreeShare() {
+        return (double) getFreeBytes() / Math.max(1, getBudgetBytes());
+    }
+
     private boolean isFreeShareBelow(int percent) {
-        return getFreeBytes() < budgetBytes / 100 * percent;
+        return getFreeBytes() < getBudgetBytes() / 100 * percent;
     }
 }

@@ -45,7 +45,7 @@ public final class Sequencer {
     private final LogClock clock;
     private final EpochEnder epochEnder;
     private final RegistryFeed registry;
-    private final LogSpace logSpace;
+    private final ClusterLogSpace logSpace;
     private final InputQueue inputs;
     private final ReadQueue reads;
 
@@ -66,7 +66,7 @@ public final class Sequencer {
             LogClock clock,
             EpochEnder epochEnder,
             RegistryFeed registry,
-            LogSpace logSpace) {
+            ClusterLogSpace logSpace) {
         this.settings = settings;
         this.raft = raft;
         this.replica = replica;
@@ -136,7 +136,7 @@ public final class Sequencer {
         if (isEpochEndDue(state, timeMs) && !epochEnder.postponeEpochEnd(timeMs)) {
             return epochEnder.endEpoch(timeMs) ? 1 : 0;
         }
-        if (logSpace.isExhausted()) {
+        if (logSpace.getLimitingSpace().isExhausted()) {
             return 0;
         }
         queueDeposits();
@@ -144,6 +144,7 @@ public final class Sequencer {
         while (isBatchDue(state, timeMs)
                 && appender.hasCapacity()
                 && appender.getOutstandingBytes() < settings.maxUnverifiedBytes()
+                && !logSpace.getLimitingSpace().isExhausted()
                 && appendBatch(state, timeMs)) {
             reads.onBatchAppended(appender.getLastAppendedIndex(), inputs.getRemovedBytes());
 
@@ -242,13 +243,14 @@ public final class Sequencer {
         if (!isAccepting) {
             return Admission.ALL;
         }
+        LogSpace space = logSpace.getLimitingSpace();
         long backlogBytes = appender.getOutstandingBytes() + inputs.getQueuedBytes();
         if (backlogBytes >= settings.maxUnverifiedBytes()
                 || appender.getStallNs(nowNs) > MAX_STALL_NS
-                || logSpace.isClosedToRequests()) {
+                || space.isClosedToRequests()) {
             return Admission.NONE;
         }
-        return backlogBytes >= settings.maxUnverifiedBytes() / 4 || logSpace.isClosedToNewOrders()
+        return backlogBytes >= settings.maxUnverifiedBytes() / 4 || space.isClosedToNewOrders()
                 ? Admission.RISK_REDUCING_ONLY
                 : Admission.ALL;
     }

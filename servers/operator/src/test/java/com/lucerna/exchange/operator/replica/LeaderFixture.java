@@ -20,6 +20,7 @@ import com.lucerna.exchange.operator.leadership.GatewayReach;
 import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.link.PeerLinks;
+import com.lucerna.exchange.operator.sequencer.ClusterLogSpace;
 import com.lucerna.exchange.operator.sequencer.LogAppender;
 import com.lucerna.exchange.operator.sequencer.LogClock;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
@@ -137,6 +138,7 @@ public final class LeaderFixture implements AutoCloseable {
                 spec.settings(), raft, replica, appender, candidates, registry, snapshots, clock);
         logClock = new LogClock(0, 3, this::getTimeMs, clock);
         logClock.recordPeerTime(1, getTimeMs(), 0, 0);
+        long logBudgetBytes = logFreeBytes;
         sequencer = new Sequencer(
                 spec.settings(),
                 raft,
@@ -145,7 +147,8 @@ public final class LeaderFixture implements AutoCloseable {
                 logClock,
                 coordinator,
                 registry,
-                new LogSpace(() -> logFreeBytes, logFreeBytes));
+                new ClusterLogSpace(
+                        spec, raft, appender, new LogSpace(() -> logFreeBytes, () -> logBudgetBytes, logBudgetBytes)));
         port = new OrderPort(
                 spec, raft, sequencer, new CommitWitnesses(spec, raft, log, replica), gateways, _ -> {}, () -> {}, 0);
         releaser = new OutputReleaser(1, raft, replica, pipeline, port, () -> {});

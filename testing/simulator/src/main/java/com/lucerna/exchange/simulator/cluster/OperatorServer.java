@@ -111,6 +111,7 @@ public final class OperatorServer extends Server {
                         new FaultyLog(newLog, environment.plantedBug(), this::recordLogProgress),
                         new LogSpace(
                                 () -> Math.min(newLog.getFreeBytes(), maxLogFreeBytes),
+                                newLog::getCapacityBytes,
                                 environment.shape().logBudgetBytes()),
                         newLog::getDamagedIndex),
                 new CheckpointResources(
