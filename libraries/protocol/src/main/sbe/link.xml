@@ -193,6 +193,7 @@
     <field name="requiredSnapshotIndex" id="71" type="OptionalInt64" sinceVersion="3" description="While the sender has no state, the lowest log index of a snapshot that its log continues"/>
     <field name="logFreeBytes" id="72" type="OptionalInt64" sinceVersion="3"/>
     <field name="logBudgetBytes" id="73" type="OptionalInt64" sinceVersion="3" description="The size that the sender's log can reach on its volume"/>
+    <field name="skippedPosition" id="74" type="OptionalInt64" sinceVersion="3" description="Of the last epoch end whose snapshot the sender skipped"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -105,6 +105,7 @@ final class ConsensusAgent implements Agent {
         parts.peers.maintainLinks(nowNs);
         parts.electability.checkGateways(nowNs);
         parts.stateMonitor.sampleState(nowNs);
+        parts.replica.getSnapshotAligner().releaseSnapshotIfDue(nowNs);
         parts.fitness.sampleFitness(!parts.logSpace.isClosedToNewOrders(), nowNs);
         parts.peerProtocol.sendStatusIfDue(nowNs);
         parts.commitSender.sendCommitIfDue(nowNs);

@@ -66,6 +66,7 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .requiredSnapshotIndex(parts.restorer.getRequiredSnapshotIndex())
                 .logFreeBytes(parts.logSpace.getFreeBytes())
                 .logBudgetBytes(parts.logSpace.getBudgetBytes())
+                .skippedPosition(parts.replica.getSnapshotAligner().getSkippedPosition())
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -110,6 +111,7 @@ final class PeerProtocol implements OperatorLink.Handler {
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());
         parts.clusterLogSpace.recordPeerSpace(
                 peerId, status.logFreeBytes(), status.logBudgetBytes(), hasState, parts.clock.nanoTime());
+        parts.replica.getSnapshotAligner().recordPeerSkip(peerId, status.skippedPosition(), parts.clock.nanoTime());
         parts.raft.setPeerElectable(peerId, status.canLead() == Flag.YES);
         if (parts.catchUp.applyPeerStatus(peerId, status, parts.sequencer.isAccepting(), parts.clock.nanoTime())) {
             LOG.info("Ending the epoch early for operator id={} at position={}", peerId, status.position());

@@ -8,7 +8,6 @@ import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterChunk;
 import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.operator.state.OutputChain;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Extends the output hash over the slots that the engine has executed, and keeps the recent hashes. */
@@ -19,7 +18,7 @@ public final class OutputHasher {
     private final int generation;
     private final Pipeline pipeline;
     private final ExecutionProgress progress;
-    private final Consumer<FrozenEpoch> snapshotConsumer;
+    private final SnapshotAligner snapshotAligner;
     private final HashHistory history;
     private final ReplayChecker replayChecker;
     private final EngineOutlook outlook = new EngineOutlook();
@@ -39,12 +38,12 @@ public final class OutputHasher {
             Pipeline pipeline,
             ExecutionProgress progress,
             ReplayChecker replayChecker,
-            Consumer<FrozenEpoch> snapshotConsumer) {
+            SnapshotAligner snapshotAligner) {
         this.generation = spec.getGeneration();
         this.pipeline = pipeline;
         this.progress = progress;
         this.replayChecker = replayChecker;
-        this.snapshotConsumer = snapshotConsumer;
+        this.snapshotAligner = snapshotAligner;
         history = new HashHistory(spec.settings().hashHistoryCount());
     }
 
@@ -139,11 +138,13 @@ public final class OutputHasher {
             history.appendHash(slot.index, slot.position, slot.timeMs, chain.getHash());
         }
         if (slot.frozenEngine != null && slot.frozenCluster != null) {
-            snapshotConsumer.accept(new FrozenEpoch(
+            snapshotAligner.offerSnapshot(new FrozenEpoch(
                     new LogAddress(generation, slot.index, slot.term),
                     new ClusterChunk(slot.frozenCluster, chain.copyHash()),
                     slot.frozenEngine));
             slot.frozenEngine = null;
+        } else if (slot.hasEffect && entry.getKind().isEpochEnd()) {
+            snapshotAligner.recordSkip(slot.position);
         }
     }
 

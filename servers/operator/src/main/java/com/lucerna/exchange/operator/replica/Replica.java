@@ -28,6 +28,7 @@ public final class Replica {
     private final Runnable wakeEngine;
     private final OutputHasher hasher;
     private final ControlEntries controlEntries;
+    private final SnapshotAligner snapshotAligner;
     private final ExecutionProgress progress = new ExecutionProgress();
     private final EpochMeter epochMeter = new EpochMeter();
     private final LogEntry entry = new LogEntry();
@@ -52,8 +53,8 @@ public final class Replica {
 
         this.wakeEngine = wakeEngine;
         controlEntries = new ControlEntries(generation, progress, snapshots);
-        hasher =
-                new OutputHasher(spec, pipeline, progress, new ReplayChecker(snapshots), controlEntries::offerSnapshot);
+        snapshotAligner = new SnapshotAligner(spec, controlEntries::offerSnapshot);
+        hasher = new OutputHasher(spec, pipeline, progress, new ReplayChecker(snapshots), snapshotAligner);
         submittedState = ClusterState.createGenesis(0, 0);
     }
 
@@ -66,6 +67,7 @@ public final class Replica {
 
         requiredPosition = 0;
         controlEntries.clear();
+        snapshotAligner.clearEpochs();
     }
 
     boolean canLoadState() {
@@ -206,5 +208,9 @@ public final class Replica {
 
     public EpochMeter getEpochMeter() {
         return epochMeter;
+    }
+
+    public SnapshotAligner getSnapshotAligner() {
+        return snapshotAligner;
     }
 }

@@ -19,7 +19,6 @@ class SlowSnapshotDiskTest {
     private static final long EPOCH_LENGTH_MS = 500;
 
     @Test
-    @ExpectedFailure(bug = "core-05", message = "the certified epoch while saves outlast an epoch")
     void checkpointsContinueWhileSavesOutlastAnEpoch() {
         // Syncs of 2 ms make each save long enough for stallSaves to observe it.
         var shape = new Shape(3, List.of(1, 2), EPOCH_LENGTH_MS, 100_000, 2_000_000, 16 << 20, 20);
