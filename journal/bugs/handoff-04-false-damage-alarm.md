@@ -1,6 +1,6 @@
 # handoff-04: An old operator reports intact certificates as damaged
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -10,6 +10,9 @@ disk for each certificate of the new cluster that it holds.
 **Cause.** `RegistryPublisher.acceptRegistered` stores a registered certificate of any cluster. At a start, `SnapshotStore`
 accepts only those of its own cluster and of its source, and counts the rest as damage.
 
-No fix has been tried yet.
+**Fix.** At a start, a certificate with a valid checksum, of this exchange and of a generation outside the operator's lineage, is dropped without an
+alarm. The operator reads it from the registry again.
 
-**Test.** `CertificationTest.restartAfterAHandoffReportsNoDamage` is an expected failure.
+**Cost.** None.
+
+**Test.** `CertificationTest.restartAfterAHandoffReportsNoDamage`.

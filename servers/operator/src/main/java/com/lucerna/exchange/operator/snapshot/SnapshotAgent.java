@@ -355,12 +355,12 @@ public final class SnapshotAgent implements Agent, SnapshotService {
             store.deleteObsoleteFiles(pinnedEpochs);
             successor.saveIfChanged();
             certifier.updateVotes(signablePosition.getAcquire());
-            auditor.updateAlarms(
-                    certifier, signablePosition.getAcquire(), endedEpoch.getAcquire(), restorer.isRestoring());
             publisher.updateQueue();
             updatePrunableIndex();
             disconnectRetiredSource();
         } finally {
+            auditor.updateAlarms(
+                    certifier, signablePosition.getAcquire(), endedEpoch.getAcquire(), restorer.isRestoring());
             server.publishSummary(certifier.createSummary(saver.listDrafts()));
             publishStatus();
         }

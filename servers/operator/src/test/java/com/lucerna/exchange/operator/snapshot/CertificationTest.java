@@ -3,7 +3,6 @@ package com.lucerna.exchange.operator.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.operator.service.RestoreRequest;
 import com.lucerna.exchange.operator.service.SnapshotStatus;
@@ -252,7 +251,6 @@ class CertificationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "handoff-04", message = "the damaged files after the restart")
     void restartAfterAHandoffReportsNoDamage() {
         cluster.announceHandoff(5, 2);
         cluster.completeEpoch(1);
@@ -267,5 +265,24 @@ class CertificationTest {
         assertThat(node.getStatus().damagedFiles())
                 .as("the damaged files after the restart")
                 .isEmpty();
+    }
+
+    @Test
+    void startsWithUnreadableFilesAndKeepsThem() {
+        cluster.completeEpoch(1);
+        cluster.runFor(1000);
+        List<String> fileNames = node.volume.listNames();
+
+        node.isFileFailing = _ -> true;
+        node.restartAgent();
+        cluster.runFor(1000);
+
+        assertThat(node.getStatus().damagedFiles())
+                .containsExactly("epoch-0000000001.certificate", "epoch-0000000001.manifest");
+        assertThat(node.volume.listNames()).isEqualTo(fileNames);
+        node.isFileFailing = _ -> false;
+        node.restartAgent();
+        cluster.runFor(1000);
+        assertThat(node.getStatus().savedEpoch()).isEqualTo(1);
     }
 }

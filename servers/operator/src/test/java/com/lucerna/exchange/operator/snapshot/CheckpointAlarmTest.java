@@ -40,6 +40,21 @@ class CheckpointAlarmTest {
     }
 
     @Test
+    void reportsAForgedCheckpointWhileNoCertificateCanBeWritten() {
+        SnapshotCluster.Node node = cluster.nodes.getFirst();
+        cluster.completeEpoch(1);
+        node.isFileFailing = _ -> true;
+        cluster.nodes.subList(1, 3).forEach(peer -> peer.saveState(2, 2));
+        cluster.runFor(1_000);
+
+        registerForgedCheckpoint(1001);
+        cluster.runFor(12_000);
+
+        assertThat(node.agent.listCheckpointAlarms())
+                .anyMatch(alarm -> alarm.contains("epoch=1001, which this operator has not reached"));
+    }
+
+    @Test
     void reportsALateCheckpointOfASkippedEpoch() {
         SnapshotCluster.Node node = cluster.nodes.getFirst();
         node.saveState(1, 1);

@@ -32,12 +32,16 @@ import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
+import com.lucerna.exchange.volume.Volume;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -63,6 +67,10 @@ final class SnapshotCluster implements AutoCloseable {
         final int generation;
         final int id;
         MemoryVolume volume = new MemoryVolume(1L << 30);
+
+        /** Opening a file whose name matches, or creating it, fails. */
+        Predicate<String> isFileFailing = _ -> false;
+
         SnapshotAgent agent;
         SyntheticState.Restorer restorer;
         Network network;
@@ -77,7 +85,7 @@ final class SnapshotCluster implements AutoCloseable {
             network = networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, generation, id));
             agent = new SnapshotAgent(
                     new SnapshotStore(
-                            volume,
+                            createFailingVolume(),
                             new ClusterLineage(
                                     EXCHANGE_ID,
                                     describeCluster(generation),
@@ -91,6 +99,22 @@ final class SnapshotCluster implements AutoCloseable {
                     () -> nowNs,
                     new Metrics());
             agent.setSignablePosition(Long.MAX_VALUE);
+        }
+
+        private Volume createFailingVolume() {
+            MemoryVolume target = volume;
+            return (Volume) Proxy.newProxyInstance(
+                    Volume.class.getClassLoader(), new Class<?>[] {Volume.class}, (_, method, arguments) -> {
+                        if (List.of("open", "create").contains(method.getName())
+                                && isFileFailing.test((String) arguments[0])) {
+                            throw new UncheckedIOException(new IOException("injected error: file=" + arguments[0]));
+                        }
+                        try {
+                            return method.invoke(target, arguments);
+                        } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                        }
+                    });
         }
 
         void killAgent() {

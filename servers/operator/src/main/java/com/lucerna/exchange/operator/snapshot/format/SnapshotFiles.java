@@ -8,6 +8,7 @@ import com.lucerna.exchange.checkpoint.WithdrawalLeaves;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.volume.Volume;
 import com.lucerna.exchange.volume.VolumeFile;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.NavigableSet;
@@ -57,10 +58,19 @@ public final class SnapshotFiles {
         return readChecksummed(baseName + MANIFEST).map(SnapshotManifest::readFrom);
     }
 
+    /** As {@link #readManifest}, and returns nothing after an I/O error too, which the store reports when it opens. */
+    public Optional<SnapshotManifest> findReadableManifest(long epoch) {
+        try {
+            return readManifest(getBaseName(epoch));
+        } catch (UncheckedIOException e) {
+            return Optional.empty();
+        }
+    }
+
     /** Throws a {@link UserInputException} that names a manifest of another exchange. */
     public void checkExchangeId(String exchangeId) {
         for (long epoch : listEpochs(MANIFEST)) {
-            String actualId = readManifest(getBaseName(epoch))
+            String actualId = findReadableManifest(epoch)
                     .map(manifest -> manifest.getCheckpoint().exchangeId())
                     .orElse(exchangeId);
             if (!actualId.equals(exchangeId)) {

@@ -50,7 +50,7 @@ public final class SnapshotPreload {
         var files = new SnapshotFiles(volume, new BlockIo(SnapshotSettings.DEFAULTS.ioBlockKib()));
         return files.listEpochs(SnapshotFiles.MANIFEST).descendingSet().stream()
                 .filter(files.listEpochs(SnapshotFiles.CERTIFICATE)::contains)
-                .flatMap(epoch -> files.readManifest(SnapshotFiles.getBaseName(epoch)).stream())
+                .flatMap(epoch -> files.findReadableManifest(epoch).stream())
                 .findFirst();
     }
 

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.snapshot.store;
 
+import com.lucerna.exchange.checkpoint.Checkpoint;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
 import com.lucerna.exchange.operator.service.LogAddress;
@@ -19,6 +20,13 @@ public record ClusterLineage(
         return certificate.checkpoint().exchangeId().equals(exchangeId)
                 && (certificate.isSignedBy(cluster)
                         || (sourceCluster != null && certificate.isSignedBy(sourceCluster)));
+    }
+
+    /** Returns whether {@code checkpoint} is of this exchange, and of neither this cluster nor its source. */
+    boolean isOfOtherCluster(Checkpoint checkpoint) {
+        return checkpoint.exchangeId().equals(exchangeId)
+                && checkpoint.generation() != cluster.generation()
+                && (sourceCluster == null || checkpoint.generation() != sourceCluster.generation());
     }
 
     /** Returns the index of {@code address} in this cluster's log; an address in another cluster's log counts as 0. */

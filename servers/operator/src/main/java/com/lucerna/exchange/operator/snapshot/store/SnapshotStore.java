@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,28 +66,51 @@ public final class SnapshotStore {
         files = openFiles();
         files.checkExchangeId(lineage.exchangeId());
         NavigableSet<Long> chunkEpochs = files.listEpochs(CHUNKS);
-        for (long epoch : files.listEpochs(MANIFEST)) {
-            if (chunkEpochs.contains(epoch)) {
-                files.readManifest(getBaseName(epoch))
-                        .ifPresentOrElse(
-                                manifest -> manifests.put(epoch, manifest),
-                                () -> reportDamage(getBaseName(epoch) + MANIFEST, "its checksum fails"));
-            } else {
-                reportDamage(getBaseName(epoch) + CHUNKS, "it is missing");
+        Set<Long> keptSnapshotEpochs = loadFiles(MANIFEST, epoch -> loadManifest(epoch, chunkEpochs));
+        Set<Long> keptCertificateEpochs = loadFiles(CERTIFICATE, this::loadCertificate);
+        deleteUnusableFiles(MANIFEST, keptSnapshotEpochs);
+        deleteUnusableFiles(CHUNKS, keptSnapshotEpochs);
+        deleteUnusableFiles(CERTIFICATE, keptCertificateEpochs);
+        leavesEpochs = files.listEpochs(LEAVES);
+    }
+
+    /** Returns the epochs that {@code loader} accepts or cannot read; a later start may be able to read those. */
+    private Set<Long> loadFiles(String extension, LongPredicate loader) {
+        Set<Long> keptEpochs = new TreeSet<>();
+        for (long epoch : files.listEpochs(extension)) {
+            try {
+                if (loader.test(epoch)) {
+                    keptEpochs.add(epoch);
+                }
+            } catch (UncheckedIOException e) {
+                reportDamage(getBaseName(epoch) + extension, "it cannot be read: " + e);
+                keptEpochs.add(epoch);
             }
         }
+        return keptEpochs;
+    }
 
-        for (long epoch : files.listEpochs(CERTIFICATE)) {
-            files.readCertificate(epoch)
-                    .filter(lineage::verifyCertificate)
+    private boolean loadManifest(long epoch, Set<Long> chunkEpochs) {
+        if (chunkEpochs.contains(epoch)) {
+            files.readManifest(getBaseName(epoch))
                     .ifPresentOrElse(
-                            certificate -> certificates.put(epoch, certificate),
-                            () -> reportDamage(getBaseName(epoch) + CERTIFICATE, "its checksum or a signature fails"));
+                            manifest -> manifests.put(epoch, manifest),
+                            () -> reportDamage(getBaseName(epoch) + MANIFEST, "its checksum fails"));
+        } else {
+            reportDamage(getBaseName(epoch) + CHUNKS, "it is missing");
         }
-        deleteUnusableFiles(MANIFEST, manifests.keySet());
-        deleteUnusableFiles(CHUNKS, manifests.keySet());
-        deleteUnusableFiles(CERTIFICATE, certificates.keySet());
-        leavesEpochs = files.listEpochs(LEAVES);
+        return manifests.containsKey(epoch);
+    }
+
+    /** A registered certificate of a cluster outside the lineage is intact, but only the registry can vouch for it again. */
+    private boolean loadCertificate(long epoch) {
+        CheckpointCertificate certificate = files.readCertificate(epoch).orElse(null);
+        if (certificate != null && lineage.verifyCertificate(certificate)) {
+            certificates.put(epoch, certificate);
+        } else if (certificate == null || !lineage.isOfOtherCluster(certificate.checkpoint())) {
+            reportDamage(getBaseName(epoch) + CERTIFICATE, "its checksum or a signature fails");
+        }
+        return certificates.containsKey(epoch);
     }
 
     public ClusterLineage getLineage() {
@@ -300,7 +324,7 @@ public final class SnapshotStore {
     private void deleteUnusableFiles(String extension, Set<Long> usableEpochs) {
         for (long epoch : files.listEpochs(extension)) {
             if (!usableEpochs.contains(epoch)) {
-                LOGGER.warn("deleting the damaged or incomplete file={}{}", getBaseName(epoch), extension);
+                LOGGER.warn("deleting the unusable file={}{}", getBaseName(epoch), extension);
                 try {
                     volume.delete(getBaseName(epoch) + extension);
                 } catch (UncheckedIOException e) {
