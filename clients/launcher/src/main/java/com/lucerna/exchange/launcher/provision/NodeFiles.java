@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.SecretFingerprints;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.SegmentedLog;
@@ -61,7 +62,7 @@ public final class NodeFiles {
 
     /** Creates the empty log that lets an operator vote in its cluster's first election. */
     static void createFirstLog(Deployment deployment, Node operator, boolean isPreallocated) {
-        LogSettings settings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
+        LogSettings settings = OperatorLog.loadSettings(deployment);
         SegmentedLog.format(
                 new DirectVolume(deployment.getDataDirectory(operator.getName())),
                 isPreallocated ? settings : settings.removePreallocation());

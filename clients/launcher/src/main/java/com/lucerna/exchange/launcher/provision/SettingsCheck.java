@@ -3,9 +3,9 @@ package com.lucerna.exchange.launcher.provision;
 import com.lucerna.exchange.archive.ArchiveSettings;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.gateway.GatewaySettings;
+import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
-import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.webapi.server.WebSettings;
 
 /** Reads {@code settings.toml} as every kind of server does, so that a mistake shows before a restart. */
@@ -13,7 +13,7 @@ public final class SettingsCheck {
     private SettingsCheck() {}
 
     public static void checkAllTables(Deployment deployment) {
-        deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
+        OperatorLog.loadSettings(deployment);
         deployment.loadSettings("operator", OperatorSettings.class, OperatorSettings.DEFAULT);
         deployment.loadSettings("snapshot", SnapshotSettings.class, SnapshotSettings.DEFAULTS);
         deployment.loadSettings("gateway", GatewaySettings.class, GatewaySettings.DEFAULTS);

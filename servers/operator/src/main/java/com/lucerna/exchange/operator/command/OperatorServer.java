@@ -83,7 +83,7 @@ final class OperatorServer {
                 Thread.ofPlatform().name("snapshot-preload").daemon()::start);
         WarmUp.startCompilerWarmUp();
 
-        LogSettings logSettings = deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT);
+        LogSettings logSettings = OperatorLog.loadSettings(deployment);
         // Loading the cryptography takes about as long as validating the log.
         CompletableFuture<TlsCredentials> pendingCredentials = CompletableFuture.supplyAsync(
                 () -> {

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.operator.link;
 
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
+import com.lucerna.exchange.consensus.RaftConfig;
 import com.lucerna.exchange.consensus.RaftTransport;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
@@ -19,6 +20,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * id dials the control link, which carries only heartbeats and votes, and ends with the data link.
  */
 public final class PeerLinks implements RaftTransport, LinkListener {
+    /** Replication alone fills a slow link to its in-flight limit, which must not close it. */
+    private static final int MIN_QUEUE_LIMIT_BYTES = 2 * RaftConfig.DEFAULT_MAX_IN_FLIGHT_BYTES;
+
     private final OperatorSpec spec;
     private final Network network;
     private final OperatorLink[] peers;
@@ -58,7 +62,8 @@ public final class PeerLinks implements RaftTransport, LinkListener {
             OperatorLink peer = peers[peerId];
             peer.closeIfSilent(nowNs);
             Link link = peer.getOpenLink();
-            if (link != null && link.getQueuedBytes() > spec.settings().maxLinkQueueBytes()) {
+            if (link != null
+                    && link.getQueuedBytes() > Math.max(spec.settings().maxLinkQueueBytes(), MIN_QUEUE_LIMIT_BYTES)) {
                 peer.closeLink();
             }
             if (!isConnected(peerId)) {

@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.DeploymentOption;
 import com.lucerna.exchange.config.Subcommand;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.StateFormatException;
+import com.lucerna.exchange.operator.OperatorLog;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryException;
 import com.lucerna.exchange.storage.LogSettings;
@@ -51,9 +52,7 @@ abstract class OfflineCommand implements Subcommand, Callable<Integer> {
 
     /** Returns the deployment's log settings without preallocation, which a running operator does by itself. */
     static LogSettings loadLogSettings(Deployment deployment) {
-        return deployment
-                .loadSettings("log", LogSettings.class, LogSettings.DEFAULT)
-                .removePreallocation();
+        return OperatorLog.loadSettings(deployment).removePreallocation();
     }
 
     static void reportDamage(ReplaySource source, PrintWriter out) {

@@ -18,6 +18,9 @@ final class InputQueue {
     private static final int PREFIX_BYTES =
             LogEntry.HEADER_BYTES + MessageList.LENGTH_BYTES + Messages.HEADER_BYTES + ClockInputEncoder.BLOCK_LENGTH;
 
+    /** The largest entry: one list of the largest size, or shorter lists that together are no larger. */
+    static final int MAX_ENTRY_BYTES = PREFIX_BYTES + InputValidator.MAX_INPUTS_BYTES;
+
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
     /** The lengths of the entries that are closed; the inputs after them form the open one. */
     private final IntArrayQueue closedLengths = new IntArrayQueue();
@@ -33,6 +36,9 @@ final class InputQueue {
     }
 
     void addInputs(DirectBuffer source, int offset, int length) {
+        if (openLength + length > InputValidator.MAX_INPUTS_BYTES) {
+            closeEntry();
+        }
         int queuedBytes = getQueuedBytes();
         if (startOffset - PREFIX_BYTES > queuedBytes) {
             buffer.putBytes(PREFIX_BYTES, buffer.byteArray(), startOffset, queuedBytes);
@@ -44,9 +50,13 @@ final class InputQueue {
         addedBytes += length;
         openLength += length;
         if (openLength >= maxBatchBytes) {
-            closedLengths.addInt(openLength);
-            openLength = 0;
+            closeEntry();
         }
+    }
+
+    private void closeEntry() {
+        closedLengths.addInt(openLength);
+        openLength = 0;
     }
 
     /**

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
  * only, and holds nothing that only the leader may log, such as a deposit.
  */
 final class InputValidator {
-    private static final int MAX_INPUTS_BYTES = 64 << 10;
+    static final int MAX_INPUTS_BYTES = 64 << 10;
 
     private final Frame input = new Frame();
     private final SourceInputDecoder sourceDecoder = new SourceInputDecoder();

@@ -25,6 +25,9 @@ import org.agrona.DirectBuffer;
 
 /** On the active leader, forms batches from whatever waits, and decides how much more it admits. */
 public final class Sequencer {
+    /** The largest entry that a leader appends, whatever its settings. */
+    public static final int MAX_ENTRY_BYTES = InputQueue.MAX_ENTRY_BYTES;
+
     /** Keeps log time, and with it the lag that followers report, current in an idle exchange. */
     private static final long IDLE_BATCH_INTERVAL_MS = 500;
     /** Blue measures green's lag in log time, which must therefore advance while a handoff is announced. */

@@ -48,9 +48,9 @@ public record OperatorSettings(
             250);
 
     public OperatorSettings {
-        checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64);
-        checkPowerOfTwo("hash_history_count", hashHistoryCount, pipelineSlotCount);
-        checkPowerOfTwo("feed_history_bytes", feedHistoryBytes, 64 << 10);
+        checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64, 1 << 20);
+        checkPowerOfTwo("hash_history_count", hashHistoryCount, pipelineSlotCount, 1 << 24);
+        checkPowerOfTwo("feed_history_bytes", feedHistoryBytes, 64 << 10, 1 << 30);
         checkRange("max_replay_record_count", maxReplayRecordCount, 1, 1 << 24);
         checkRange("max_batch_bytes", maxBatchBytes, 1, 512 << 10);
         checkRange("max_unverified_bytes", maxUnverifiedBytes, 64 << 10, 256 << 20);
@@ -64,8 +64,8 @@ public record OperatorSettings(
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
     }
 
-    private static void checkPowerOfTwo(String name, int value, int minimum) {
-        checkRange(name, value, minimum, 1 << 30);
+    private static void checkPowerOfTwo(String name, int value, int minimum, int maximum) {
+        checkRange(name, value, minimum, maximum);
         if (Integer.bitCount(value) != 1) {
             throw new IllegalArgumentException(name + "=" + value + " is not a power of two");
         }

@@ -86,7 +86,7 @@ public final class OperatorServer extends Server {
         Runnable wake = process::wake;
         SegmentedLog newLog = SegmentedLog.open(
                 disks.getFirst(),
-                logSettings,
+                OperatorLog.fitLargestEntry(logSettings),
                 SnapshotPreload.findCheckpointIndex(disks.getLast(), spec.getGeneration()),
                 metrics,
                 wake,

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** One log entry must not stop a majority (P8). */
 class FatalInputTest {
     @Test
-    @ExpectedFailure(bug = "core-07", message = "is outside [0, 8192]")
     void fullFrameOfOrdersStopsNoOperatorWithASmallMaxPayload() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.getActiveCluster().getOperators().forEach(operator -> operator.setMaxPayloadBytes(8_192));
