@@ -9,7 +9,17 @@ longer on a slow snapshot disk and after a power loss. No known bug makes a repl
 
 **Cause.** The snapshot agent writes `released-outputs` after the release, and does not sync it.
 
-No fix has been tried yet. That record says why a write before each release was rejected.
+**Partial fix.** Each `Outputs` frame carries the prefix of the verified output hash. A gateway shard keeps the last one and states it in its hello,
+so an operator that restarts compares its replay with it before it serves that shard (`GatewayHashChecker`). That is exact for results while their
+gateway runs. It does not cover events after the last result.
 
-**Test.** `SlowSnapshotDiskTest.noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall`, an expected failure. It injects the difference. Its
-script passes if the snapshot disks work.
+**What remains.** The gateways restart together with all operators. To detect a difference then, some disk must hold a function of the outputs before
+they are released. The outputs of an entry are computed while it is being synced, so that takes a second synced write on the path of every order,
+which was rejected for a fault that no known bug causes. The gateway's own file is written after the release too, so it would only shorten the
+interval.
+
+**Cost.** 8 bytes in each `Outputs` frame, and three fields in `ShardHello`. To accept a replay that differs, the administrator must also restart the
+gateways. A gateway that states a false hash stops the operators until it and they are restarted, as one that states a false watermark already can.
+
+**Tests.** `SlowSnapshotDiskTest.noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall` passes, and
+`noOperatorServesADifferentReplayAfterTheGatewaysRestartToo` is an expected failure. Both inject the difference.

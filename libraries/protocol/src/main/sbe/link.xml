@@ -24,6 +24,9 @@
        whenever it has sent nothing for a second: the leader disconnects the sessions of a shard that stays silent. -->
   <sbe:message name="ShardHello" id="170">
     <field name="shardId" id="1" type="uint16"/>
+    <field name="releasedTerm" id="10" type="OptionalInt64" sinceVersion="3" description="With the next two fields, from the last Outputs of the receiver's cluster that the shard released"/>
+    <field name="releasedLogIndex" id="11" type="OptionalInt64" sinceVersion="3"/>
+    <field name="releasedHashPrefix" id="12" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
   <!-- Sent on connection, on each change and every 50 ms. LEADER means ready for inputs: a shard uses the LEADER
        with the highest (generation, term), and resends all that is unanswered whenever that pair, or its link,
@@ -68,6 +71,7 @@
     <field name="logIndex" id="3" type="int64"/>
     <field name="position" id="4" type="int64"/>
     <field name="timeMs" id="5" type="int64"/>
+    <field name="hashPrefix" id="10" type="OptionalInt64" sinceVersion="3" description="Of the verified output hash after logIndex, or 0"/>
     <data name="records" id="6" type="LongBytes" semanticType="OUTPUT_RECORDS"/>
   </sbe:message>
   <!-- Linearizable on the order port. On the feed port it reads some verified position. -->

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OperatorStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.OutputsDecoder;
+import com.lucerna.exchange.protocol.sbe.ShardHelloEncoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.WitnessRequestDecoder;
 import com.lucerna.exchange.transport.PeerIdentity;
@@ -57,6 +58,7 @@ public final class ClusterLinks {
     private final CommitProofRelay commitProofs = new CommitProofRelay();
     private final Listener listener;
     private final OperatorLink.Handler handler = new Handler();
+    private final ReleasedHash releasedHash = new ReleasedHash();
     private final OutputsDecoder outputsDecoder = new OutputsDecoder();
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
     private final List<Operator> operators = new ArrayList<>();
@@ -348,6 +350,7 @@ public final class ClusterLinks {
 
     private void onOutputs(OutputsDecoder outputs) {
         if (tryRelease(outputs.generation(), outputs.term(), outputs.logIndex(), outputs.position())) {
+            releasedHash.recordOutputs(outputs);
             listener.onOutputs(
                     outputs.buffer(), outputs.limit() + OutputsDecoder.recordsHeaderLength(), outputs.recordsLength());
         }
@@ -382,6 +385,11 @@ public final class ClusterLinks {
     }
 
     private final class Handler implements OperatorLink.Handler {
+        @Override
+        public void completeHello(int receiverGeneration, ShardHelloEncoder hello) {
+            releasedHash.encodeHash(receiverGeneration, hello);
+        }
+
         @Override
         public void onOpen(OperatorLink source) {}
 

@@ -46,6 +46,9 @@ public final class OperatorLink {
 
     /** Receives the events of the link. */
     public interface Handler {
+        /** Sets the optional fields of a hello to an operator of {@code generation}. */
+        default void completeHello(int generation, ShardHelloEncoder hello) {}
+
         void onOpen(OperatorLink source);
 
         /** Delivers a frame. An {@code OperatorStatus} has already been applied to {@code source}. */
@@ -136,10 +139,17 @@ public final class OperatorLink {
     }
 
     private void sendHello() {
-        send(
-                isControl
-                        ? begin(new ControlHelloEncoder()).shardId(context.shardId())
-                        : begin(new ShardHelloEncoder()).shardId(context.shardId()));
+        if (isControl) {
+            send(begin(new ControlHelloEncoder()).shardId(context.shardId()));
+            return;
+        }
+        ShardHelloEncoder hello = begin(new ShardHelloEncoder())
+                .shardId(context.shardId())
+                .releasedTerm(0)
+                .releasedLogIndex(0)
+                .releasedHashPrefix(0);
+        handler.completeHello(identity.generation(), hello);
+        send(hello);
     }
 
     /** Closes the present connection. It is opened again only by {@link #pollTimers}. */

@@ -5,6 +5,7 @@ public final class Watermark {
     private final int generation;
     private long term;
     private long index;
+    private long hashPrefix;
 
     public Watermark(int generation) {
         this.generation = generation;
@@ -25,5 +26,14 @@ public final class Watermark {
 
     public long getIndex() {
         return index;
+    }
+
+    /** Sets the prefix of the output hash after the entry, or 0 if it is unknown. */
+    public void setHashPrefix(long newHashPrefix) {
+        hashPrefix = newHashPrefix;
+    }
+
+    public long getHashPrefix() {
+        return hashPrefix;
     }
 }

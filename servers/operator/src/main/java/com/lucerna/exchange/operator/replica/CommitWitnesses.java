@@ -30,6 +30,7 @@ public final class CommitWitnesses {
     private final RaftNode raft;
     private final RaftLog log;
     private final ControlEntries controlEntries;
+    private final GatewayHashChecker gatewayHashChecker;
 
     /** The last committed entry on the disk of each peer. */
     private final Entry[] peerEntries;
@@ -48,6 +49,7 @@ public final class CommitWitnesses {
         this.raft = raft;
         this.log = log;
         this.controlEntries = replica.getControlEntries();
+        gatewayHashChecker = replica.getGatewayHashChecker();
     }
 
     /** Returns the index of a committed entry of the current term that the gateways must be told of now, or 0. */
@@ -113,6 +115,11 @@ public final class CommitWitnesses {
     private long findCommonIndex(Entry entry) {
         long index = Math.min(entry.index(), raft.getCommitIndex());
         return index >= log.getBaseIndex() && log.getTerm(index) == entry.term() ? index : 0;
+    }
+
+    /** Handles a connecting shard's report of the output hash of the last results that it released. */
+    public void onReleasedHash(long entryTerm, long entryIndex, long hashPrefix) {
+        gatewayHashChecker.recordHash(entryTerm, entryIndex, hashPrefix);
     }
 
     /** Handles a shard's report of the latest entry of this cluster that it knows, and of the cluster that it follows. */

@@ -106,6 +106,7 @@ public final class OutputVerifier {
     public int verifyOutputs(long nowNs) {
         followTerm();
         long previousIndex = progress.getVerifiedIndex();
+        replica.getGatewayHashChecker().checkHash();
         if (replica.isLoaded() && hasher.getDivergence() == null) {
             if (isLeader()) {
                 verifyAsLeader(nowNs);

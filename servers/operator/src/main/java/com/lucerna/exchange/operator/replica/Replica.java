@@ -27,6 +27,7 @@ public final class Replica {
 
     private final Runnable wakeEngine;
     private final OutputHasher hasher;
+    private final GatewayHashChecker gatewayHashChecker;
     private final ControlEntries controlEntries;
     private final SnapshotAligner snapshotAligner;
     private final ExecutionProgress progress = new ExecutionProgress();
@@ -55,6 +56,7 @@ public final class Replica {
         controlEntries = new ControlEntries(generation, progress, snapshots);
         snapshotAligner = new SnapshotAligner(spec, controlEntries::offerSnapshot);
         hasher = new OutputHasher(spec, pipeline, progress, new ReplayChecker(snapshots), snapshotAligner);
+        gatewayHashChecker = new GatewayHashChecker(log, hasher);
         submittedState = ClusterState.createGenesis(0, 0);
     }
 
@@ -212,5 +214,9 @@ public final class Replica {
 
     public SnapshotAligner getSnapshotAligner() {
         return snapshotAligner;
+    }
+
+    GatewayHashChecker getGatewayHashChecker() {
+        return gatewayHashChecker;
     }
 }

@@ -271,7 +271,10 @@ public final class OrderPort extends FrameListener {
             declareLost(frame.decode(new LossDeclarationDecoder()));
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ShardHelloDecoder.TEMPLATE_ID) {
-            attachShard(link, getOwnShard(link, frame.decode(helloDecoder).shardId()));
+            ShardHelloDecoder hello = frame.decode(helloDecoder);
+            Shard shard = getOwnShard(link, hello.shardId());
+            witnesses.onReleasedHash(hello.releasedTerm(), hello.releasedLogIndex(), hello.releasedHashPrefix());
+            attachShard(link, shard);
         } else if (link.getPeer().role() == PeerIdentity.Role.GATEWAY
                 && frame.getTemplateId() == ControlHelloDecoder.TEMPLATE_ID) {
             Shard shard =

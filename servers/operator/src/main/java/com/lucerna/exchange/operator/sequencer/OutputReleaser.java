@@ -45,6 +45,7 @@ public final class OutputReleaser {
     /** Releases or discards the slots that can leave, and returns their count. */
     public int releaseOutputs() {
         watermark.setEntry(progress.getVerifiedTerm(), progress.getVerifiedIndex());
+        watermark.setHashPrefix(hasher.getHistory().getHashPrefix(progress.getVerifiedIndex()));
         int slotCount = 0;
         for (Slot slot; (slot = pipeline.peekUnreleased()) != null; slotCount++) {
             boolean isReleasable = hasher.isCurrentSlot(pipeline.getReleasedCount()) && slot.kind != Slot.Kind.LOAD;

@@ -45,6 +45,7 @@ final class OutputRouter {
                     .generation(watermark.getGeneration())
                     .term(watermark.getTerm())
                     .logIndex(watermark.getIndex())
+                    .hashPrefix(watermark.getHashPrefix())
                     .position(position)
                     .timeMs(timeMs);
             shard.outputs.sendFrame(shard.link);

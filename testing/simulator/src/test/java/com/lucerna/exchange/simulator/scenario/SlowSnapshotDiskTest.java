@@ -64,10 +64,19 @@ class SlowSnapshotDiskTest {
     }
 
     @Test
+    void noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall() {
+        assertDifferentReplayIsNotServed(/* areGatewaysRestarted= */ false);
+    }
+
+    @Test
     @ExpectedFailure(
             bug = "engine-01-unchecked-replay-tail",
             message = "the verified position of a replay that differs")
-    void noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall() {
+    void noOperatorServesADifferentReplayAfterTheGatewaysRestartToo() {
+        assertDifferentReplayIsNotServed(/* areGatewaysRestarted= */ true);
+    }
+
+    private static void assertDifferentReplayIsNotServed(boolean areGatewaysRestarted) {
         assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
             simulation.waitUntil(
                     "a checkpoint",
@@ -80,6 +89,9 @@ class SlowSnapshotDiskTest {
             simulation.runForMs(100);
             long releasedPosition = getLeader(simulation).createReport().verifiedPosition();
             Runnable restart = injectOnAll(simulation, OperatorServer::kill);
+            if (areGatewaysRestarted) {
+                simulation.gateways.forEach(gateway -> gateway.kill().run());
+            }
             repairDisks.run();
             Runnable repairEngines = injectOnAll(simulation, OperatorServer::divergeRepeatedly);
             restart.run();
@@ -89,6 +101,8 @@ class SlowSnapshotDiskTest {
             assertThat(simulation.getActiveCluster().listReports().map(OperatorReport::verifiedPosition))
                     .as("the verified position of a replay that differs from releasedPosition=%d", releasedPosition)
                     .allMatch(position -> position < releasedPosition);
+            assertThat(simulation.getActiveCluster().listReports())
+                    .allMatch(report -> report.alarms().stream().anyMatch(alarm -> alarm.contains("released outputs")));
             repairEngines.run();
             injectOnAll(simulation, OperatorServer::kill).run();
         });
