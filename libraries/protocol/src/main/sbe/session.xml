@@ -129,6 +129,7 @@
     <field name="marketId" id="2" type="uint16"/>
     <field name="status" id="3" type="SubscriptionStatus"/>
     <field name="nextSequence" id="4" type="int64"/>
+    <field name="subscribeNumber" id="5" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
   <!-- The gateway will stop. The client logs in at another gateway, then closes this connection. -->
   <sbe:message name="Draining" id="157">

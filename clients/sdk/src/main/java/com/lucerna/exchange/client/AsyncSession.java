@@ -200,14 +200,13 @@ public final class AsyncSession {
 
     /**
      * Subscribes to a stream from its next event, and returns a future that completes once the stream runs. It fails with
-     * {@code QueryRejected} if the gateway rejects the subscription, and with {@code Refused} after {@code timeoutMs}; a
-     * subscription that this call made is then withdrawn.
+     * {@code QueryRejected} if the gateway rejects the subscription, and with {@code Refused} after {@code timeoutMs}; the
+     * subscription is then withdrawn unless another call shares it.
      */
     public CompletableFuture<Void> startSubscription(FeedKind feed, int marketId, long timeoutMs) {
         if (session.isClosed()) {
             return CompletableFuture.failedFuture(createRefusal(Refusal.NOT_CONNECTED, 0));
         }
-        boolean isNew = !session.isSubscribed(feed, marketId);
         session.subscribe(feed, marketId, 0);
         var result = new CompletableFuture<Void>();
         var _ = session.getSubscriptionStart(feed, marketId).thenAccept(isRunning -> {
@@ -221,8 +220,8 @@ public final class AsyncSession {
             }
         });
         scheduleTask(Math.max(1, timeoutMs), () -> {
-            if (result.completeExceptionally(createRefusal(Refusal.NOT_CONNECTED, 0)) && isNew) {
-                session.removeSubscription(feed, marketId);
+            if (result.completeExceptionally(createRefusal(Refusal.NOT_CONNECTED, 0))) {
+                session.withdrawSubscription(feed, marketId);
             }
         });
         return result;
@@ -273,6 +272,11 @@ public final class AsyncSession {
         public void onDisconnect(String reason) {
             lastDisconnectReason = reason;
             observer.onDisconnect(reason);
+        }
+
+        @Override
+        public void onCutOff() {
+            observer.onCutOff();
         }
 
         @Override

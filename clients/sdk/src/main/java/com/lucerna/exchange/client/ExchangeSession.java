@@ -78,7 +78,9 @@ public final class ExchangeSession {
     private boolean isProbeSent;
     private int accountId;
     private long logTimeOffsetMs;
-    private long lastSendMs;
+    /** The time of the login or of the last heartbeat. Other frames do not count, because a flush may send none. */
+    private long lastHeartbeatMs;
+
     private long lastReceiveMs;
     /** The later of the last reply received and the last time at which the gateway owed no reply. */
     private long silenceStartMs;
@@ -206,14 +208,16 @@ public final class ExchangeSession {
         if (feed == FeedKind.MARKET) {
             marketUnsubscribeHandler.accept(marketId);
         }
-        removeSubscription(feed, marketId);
-    }
-
-    /** Unsubscribes without calling the handler, so a watched book that awaits the start subscribes by itself. */
-    void removeSubscription(FeedKind feed, int marketId) {
         ExchangeSession target = selectSession(feed);
         target.scheduleFlush();
         target.subscriptions.removeSubscription(feed, marketId, target.getLink());
+    }
+
+    /** Undoes one {@link #subscribe} without calling the handler, so a watched book that awaits the start subscribes by itself. */
+    void withdrawSubscription(FeedKind feed, int marketId) {
+        ExchangeSession target = selectSession(feed);
+        target.scheduleFlush();
+        target.subscriptions.withdrawCaller(feed, marketId, target.getLink());
     }
 
     /** Goes offline until {@link #connect()}, without cancel-on-disconnect if the group runs until {@link SessionGroup#getLogoutCompletion()}. Unanswered requests are kept. */
@@ -320,7 +324,6 @@ public final class ExchangeSession {
         if (link != null) {
             requests.sendWaiting(link);
             link.flush();
-            lastSendMs = group.getNowMs();
         }
     }
 
@@ -347,7 +350,8 @@ public final class ExchangeSession {
             if (requests.getPendingCount() > 0) {
                 connector.repeatSearchIfCutOff();
             }
-            if (nowMs - lastSendMs >= HEARTBEAT_INTERVAL_MS) {
+            if (nowMs - lastHeartbeatMs >= HEARTBEAT_INTERVAL_MS) {
+                lastHeartbeatMs = nowMs;
                 codecs.sendMessage(link, codecs.writer.begin(codecs.heartbeat));
                 scheduleFlush();
             }
@@ -408,6 +412,7 @@ public final class ExchangeSession {
         isReplyOverdue = false;
         lastReceiveMs = group.getNowMs();
         silenceStartMs = lastReceiveMs;
+        lastHeartbeatMs = lastReceiveMs;
         logTimeOffsetMs = reply.timeMs() - lastReceiveMs;
         requests.restartSending(reply.windowSize());
         requests.sendWaiting(link);
@@ -511,6 +516,11 @@ public final class ExchangeSession {
         @Override
         public void handleDisconnect(String reason) {
             listener.onDisconnect(reason);
+        }
+
+        @Override
+        public void reportCutOff() {
+            listener.onCutOff();
         }
 
         @Override

@@ -11,6 +11,11 @@ record MarketDataListener(SessionListener target, Runnable failureHandler) imple
     }
 
     @Override
+    public void onCutOff() {
+        target.onCutOff();
+    }
+
+    @Override
     public void onReadReply(long readId, long position, DirectBuffer buffer, int offset, int length) {
         target.onReadReply(readId, position, buffer, offset, length);
     }

@@ -16,6 +16,12 @@ public interface SessionListener extends StreamListener {
     /** Called when the connection or an attempt at one is lost. The session reconnects by itself. */
     default void onDisconnect(String reason) {}
 
+    /**
+     * Called at each {@code CutOff} notice: the gateway reaches no operator, or a subscribed feed has stalled. The notice of a
+     * stall repeats twice a second. The session tries other gateways by itself, and its streams resume or report a gap.
+     */
+    default void onCutOff() {}
+
     /** Called when the session gives up for good: its key is not accepted, or another client took its slot. */
     default void onFailure(String reason) {}
 

@@ -93,6 +93,8 @@ final class ClientConnection implements FeedSink {
     int pendingReadCount;
 
     // SubscriptionService
+    long subscribeCount;
+
     @Nullable
     Int2ObjectHashMap<SubscriptionService.Entry> subscriptions;
 
@@ -140,7 +142,13 @@ final class ClientConnection implements FeedSink {
 
     @Override
     public void sendSubscriptionReply(FeedKind feed, int key, SubscriptionStatus status, long nextSequence) {
-        output.sendSubscriptionReply(this, feed, feed == FeedKind.ACCOUNT ? 0 : key, status, nextSequence);
+        sendSubscriptionReply(feed, key, status, nextSequence, SubscriptionService.getSubscribeNumber(this, feed, key));
+    }
+
+    void sendSubscriptionReply(
+            FeedKind feed, int key, SubscriptionStatus status, long nextSequence, long subscribeNumber) {
+        output.sendSubscriptionReply(
+                this, feed, feed == FeedKind.ACCOUNT ? 0 : key, status, nextSequence, subscribeNumber);
     }
 
     @Override

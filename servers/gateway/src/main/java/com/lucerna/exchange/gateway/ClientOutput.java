@@ -99,7 +99,12 @@ final class ClientOutput {
     }
 
     void sendSubscriptionReply(
-            ClientConnection client, FeedKind feed, int marketId, SubscriptionStatus status, long nextSequence) {
+            ClientConnection client,
+            FeedKind feed,
+            int marketId,
+            SubscriptionStatus status,
+            long nextSequence,
+            long subscribeNumber) {
         if (status == SubscriptionStatus.GAP) {
             metrics.streamGaps.increment();
         }
@@ -109,7 +114,8 @@ final class ClientOutput {
                         .feed(feed)
                         .marketId(marketId)
                         .status(status)
-                        .nextSequence(nextSequence));
+                        .nextSequence(nextSequence)
+                        .subscribeNumber(subscribeNumber));
     }
 
     void sendClosing(ClientConnection client, CloseReason reason, String message) {

@@ -44,7 +44,8 @@ final class PrivateFeedSink implements FeedSink {
         if (heldOutput.isEmpty()) {
             client.sendSubscriptionReply(feed, key, status, nextSequence);
         } else {
-            holdOutput(0, () -> client.sendSubscriptionReply(feed, key, status, nextSequence));
+            long subscribeNumber = SubscriptionService.getSubscribeNumber(client, feed, key);
+            holdOutput(0, () -> client.sendSubscriptionReply(feed, key, status, nextSequence, subscribeNumber));
         }
     }
 

@@ -24,8 +24,8 @@ final class SubscriptionService {
     private final ClientTable clients;
     private final NanoClock clock;
 
-    /** A subscription, its source, and what it holds of a budget of its account. */
-    record Entry(Subscription subscription, Feeds source, SubscriptionBudget budget, int cost) {}
+    /** A subscription, its source, what it holds of a budget of its account, and the number of its {@code Subscribe}. */
+    record Entry(Subscription subscription, Feeds source, SubscriptionBudget budget, int cost, long subscribeNumber) {}
 
     SubscriptionService(Feeds feeds, Feeds publicFeeds, ClientTable clients, NanoClock clock) {
         this.clients = clients;
@@ -38,6 +38,7 @@ final class SubscriptionService {
         FeedKind feed = decodeFeed(request.feedRaw());
         int marketId = getMarketId(feed, request.marketId());
         cancelSubscription(client, feed, marketId);
+        client.subscribeCount++;
         if (client.subscriptions == null) {
             client.subscriptions = new Int2ObjectHashMap<>();
         }
@@ -63,7 +64,19 @@ final class SubscriptionService {
         };
         client.subscriptions.put(
                 getKey(feed, marketId),
-                new Entry(subscription, feed == FeedKind.ACCOUNT ? feeds : publicFeeds, budget, cost));
+                new Entry(
+                        subscription,
+                        feed == FeedKind.ACCOUNT ? feeds : publicFeeds,
+                        budget,
+                        cost,
+                        client.subscribeCount));
+    }
+
+    /** Returns the number of the {@code Subscribe} that a reply concerns. The one being handled has no entry yet. */
+    static long getSubscribeNumber(ClientConnection client, FeedKind feed, int key) {
+        Entry entry =
+                client.subscriptions == null ? null : client.subscriptions.get(getKey(feed, getMarketId(feed, key)));
+        return entry == null ? client.subscribeCount : entry.subscribeNumber();
     }
 
     private static int computeLevelsPerSecond(SubscribeDecoder request) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
@@ -12,6 +13,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.QueryErrorEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -56,6 +58,22 @@ class FeedContinuityTest {
             }
             fixture.advance(1_000);
         }
+    }
+
+    @Test
+    void numbersEachReplyByTheSubscribeThatItConcerns() {
+        TestClient client = logIn();
+        client.subscribe(FeedKind.MARKET, 0);
+        client.subscribe(FeedKind.MARKET, 0);
+        client.subscribe(FeedKind.FILLS, 0);
+        client.subscribeToDepth(TestFeedPort.MARKET_ID, 1, 20);
+        fixture.advance(20);
+
+        assertThat(client.link.flushedFrames.stream()
+                        .filter(frame -> Messages.getTemplateId(frame, 0) == SubscriptionReplyDecoder.TEMPLATE_ID)
+                        .map(frame -> Messages.wrapDecoder(new SubscriptionReplyDecoder(), frame, 0))
+                        .map(reply -> reply.feed() + " " + reply.status() + " " + reply.subscribeNumber()))
+                .containsExactly("FILLS REJECTED 3", "DEPTH ACTIVE 4", "MARKET ACTIVE 2");
     }
 
     @Test

@@ -35,6 +35,9 @@ public final class GatewayConnector implements LinkListener {
     private static final int MAX_BACKOFF_MS = 500;
     private static final int MIN_SEARCH_INTERVAL_MS = 250;
     private static final int MAX_SEARCH_INTERVAL_MS = 16_000;
+
+    /** With cancel-on-disconnect, a session must leave within the 5 s after which a leader ends those of a silent gateway. */
+    private static final int MAX_URGENT_SEARCH_INTERVAL_MS = 500;
     /** A TLS handshake may queue behind thousands of others, so it gets longer than a reply does. */
     private static final int CONNECT_TIMEOUT_FACTOR = 2;
     /** Each timeout doubles the next one: abandoning queued handshakes in a login storm only lengthens the queue. */
@@ -54,6 +57,9 @@ public final class GatewayConnector implements LinkListener {
         void handleFrame(DirectBuffer buffer, int offset, int length);
 
         void handleDisconnect(String reason);
+
+        /** Reports a {@code CutOff} notice of the present gateway. */
+        void reportCutOff();
 
         /** Reports that no further login can succeed. */
         void handleFailure(String reason);
@@ -156,7 +162,9 @@ public final class GatewayConnector implements LinkListener {
             return;
         }
         nextSearchMs = context.getNowMs() + context.random.nextInt(searchIntervalMs, 2 * searchIntervalMs);
-        searchIntervalMs = Math.min(2 * searchIntervalMs, MAX_SEARCH_INTERVAL_MS);
+        searchIntervalMs = Math.min(
+                2 * searchIntervalMs,
+                options.cancelOnDisconnect() ? MAX_URGENT_SEARCH_INTERVAL_MS : MAX_SEARCH_INTERVAL_MS);
         int targetIndex =
                 (orderIndex + 1 + Math.floorMod(searchCount++, gatewayOrder.size() - 1)) % gatewayOrder.size();
         if (context.unavailableGateways.tryStartSearch(getAddress(targetIndex), context.getNowMs())) {
@@ -346,6 +354,7 @@ public final class GatewayConnector implements LinkListener {
         }
         if (link == established && Messages.getTemplateId(buffer, offset) == CutOffDecoder.TEMPLATE_ID) {
             handleCutOff();
+            session.reportCutOff();
         } else if (link == established) {
             session.handleFrame(buffer, offset, length);
         } else if (link == candidate) {

@@ -32,6 +32,12 @@ public final class Subscriptions {
         int lastDepthLength;
 
         boolean hasStarted;
+
+        /** The calls that made, joined or replaced this subscription, and have not withdrawn. */
+        int callerCount = 1;
+
+        /** The number of its {@code Subscribe} frame among those of the present link, from 1. */
+        long subscribeNumber;
         /** Events before the reply belong to a subscription that this one replaced. */
         boolean isAwaitingReply = true;
 
@@ -59,6 +65,8 @@ public final class Subscriptions {
     /** The market stream of the latest event. Gateways send a market's events in blocks, so most events share it. */
     private @Nullable Subscription lastMarket;
 
+    private long subscribeCount;
+
     public Subscriptions(FrameCodecs codecs, StreamListener listener) {
         this.codecs = codecs;
         this.listener = listener;
@@ -69,6 +77,7 @@ public final class Subscriptions {
         Subscription previous = subscriptions.get(computeKey(feed, marketId));
         if (previous != null && fromSequence == 0 && feed != FeedKind.DEPTH) {
             // A replacement would lose the events between the end of the previous stream and its own start.
+            previous.callerCount++;
             if (!previous.isAwaitingReply) {
                 listener.onSubscription(feed, marketId, true);
             }
@@ -77,6 +86,7 @@ public final class Subscriptions {
         CompletableFuture<Boolean> start =
                 previous == null || previous.start.isDone() ? new CompletableFuture<>() : previous.start;
         var subscription = new Subscription(feed, marketId, fromSequence, levelCount, intervalMs, start);
+        subscription.callerCount += previous == null ? 0 : previous.callerCount;
         subscriptions.put(computeKey(feed, marketId), subscription);
         lastMarket = null;
         if (link != null) {
@@ -96,6 +106,14 @@ public final class Subscriptions {
                     codecs.writer.begin(new UnsubscribeEncoder()).feed(feed).marketId(marketId));
         }
         removed.start.complete(false);
+    }
+
+    /** Undoes one {@link #addSubscription}, and removes the subscription unless another call shares it. */
+    public void withdrawCaller(FeedKind feed, int marketId, @Nullable Link link) {
+        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        if (subscription != null && --subscription.callerCount == 0) {
+            removeSubscription(feed, marketId, link);
+        }
     }
 
     public boolean hasSubscription(FeedKind feed, int marketId) {
@@ -126,6 +144,7 @@ public final class Subscriptions {
     }
 
     public void resendAll(Link link) {
+        subscribeCount = 0;
         lastMarket = null;
         for (Subscription subscription : subscriptions.values()) {
             sendSubscribe(link, subscription);
@@ -134,6 +153,7 @@ public final class Subscriptions {
 
     private void sendSubscribe(Link link, Subscription subscription) {
         subscription.isAwaitingReply = true;
+        subscription.subscribeNumber = ++subscribeCount;
         codecs.sendMessage(
                 link,
                 codecs.writer
@@ -150,7 +170,9 @@ public final class Subscriptions {
         FeedKind feed = reply.feed();
         int marketId = reply.marketId();
         Subscription subscription = subscriptions.get(computeKey(feed, marketId));
-        if (subscription == null) {
+        // Another number belongs to a subscription that this one replaced. An older gateway sends none.
+        if (subscription == null
+                || (reply.subscribeNumber() != 0 && reply.subscribeNumber() != subscription.subscribeNumber)) {
             return;
         }
         if (reply.status() == SubscriptionStatus.REJECTED) {

@@ -1,0 +1,159 @@
+package com.lucerna.exchange.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.client.ScriptedNetwork.ScriptedLink;
+import com.lucerna.exchange.protocol.sbe.BalanceEventEncoder;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
+import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
+import com.lucerna.exchange.protocol.sbe.CutOffEncoder;
+import com.lucerna.exchange.protocol.sbe.FeedKind;
+import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.ReadDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscribeDecoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
+import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls that share or replace a subscription. */
+final class SubscriptionTest {
+    private static final int TIMEOUT_MS = 100;
+
+    private final SessionFixture fixture = new SessionFixture();
+    private final ExchangeSession session = fixture.session.getSession();
+    private final ScriptedLink link = fixture.orderLink;
+
+    @Test
+    void timeoutOfOneCallKeepsTheSubscriptionOfALaterBlockingCall() {
+        CompletableFuture<Void> first = startSubscription();
+        fixture.advanceTime(70);
+        CompletableFuture<Void> second = startSubscription();
+        fixture.advanceTime(50);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+
+        assertThat(first.exceptionNow()).isInstanceOf(ExchangeException.Refused.class);
+        assertThat(second).isCompletedWithValue(null);
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+    }
+
+    @ParameterizedTest(name = "fromSequence={0}")
+    @ValueSource(longs = {0, 5})
+    void timeoutOfOneCallKeepsTheSubscriptionOfALaterNonBlockingCall(long fromSequence) {
+        CompletableFuture<Void> first = startSubscription();
+        session.subscribe(FeedKind.ACCOUNT, 0, fromSequence);
+        fixture.advanceTime(2 * TIMEOUT_MS);
+        deliverReply(link, link.takeFrames(SubscribeDecoder.TEMPLATE_ID).size(), SubscriptionStatus.ACTIVE, 5);
+
+        assertThat(first).isCompletedExceptionally();
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+    }
+
+    @Test
+    void withdrawsTheSubscriptionOnceAllOfItsCallsHaveTimedOut() {
+        CompletableFuture<Void> first = startSubscription();
+        fixture.advanceTime(70);
+        CompletableFuture<Void> second = startSubscription();
+        fixture.advanceTime(2 * TIMEOUT_MS);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+
+        assertThat(first.exceptionNow()).isInstanceOf(ExchangeException.Refused.class);
+        assertThat(second.exceptionNow()).isInstanceOf(ExchangeException.Refused.class);
+        assertThat(link.takeFrames(UnsubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+        assertThat(fixture.notifications).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACTIVE", "GAP", "REJECTED"})
+    void ignoresTheReplyToAnEarlierSubscribe(SubscriptionStatus earlierStatus) {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        session.unsubscribe(FeedKind.ACCOUNT, 0);
+        CompletableFuture<Void> start = startSubscription();
+        deliverReply(link, 1, earlierStatus, 5);
+        assertThat(start).isNotDone();
+
+        deliverReply(link, 2, SubscriptionStatus.ACTIVE, 9);
+        assertThat(start).isCompletedWithValue(null);
+        assertThat(fixture.notifications).containsExactly("accepted", "event 9");
+    }
+
+    @Test
+    void countsSubscribesForEachConnection() {
+        session.subscribe(FeedKind.ACCOUNT, 0, 9);
+        session.subscribe(FeedKind.ACCOUNT, 0, 5);
+        link.close();
+        deliverReply(fixture.answerLogin(LoginStatus.ACCEPTED), 1, SubscriptionStatus.ACTIVE, 5);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+    }
+
+    @Test
+    void acceptsAReplyWithoutANumberFromAnOlderGateway() {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 0, SubscriptionStatus.ACTIVE, 5);
+
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5");
+    }
+
+    @Test
+    void secondSubscribeToTheAccountKeepsTheStreamPosition() {
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverReply(link, 1, SubscriptionStatus.ACTIVE, 5);
+        session.subscribe(FeedKind.ACCOUNT, 0, 0);
+        deliverEvent(link, 6);
+
+        assertThat(link.takeFrames(SubscribeDecoder.TEMPLATE_ID)).hasSize(1);
+        assertThat(fixture.notifications).containsExactly("accepted", "event 5", "accepted", "event 6");
+    }
+
+    @Test
+    void reportsTheCutOffNoticesOfBothConnections() {
+        session.subscribe(FeedKind.MARKET, 3, 0);
+        ScriptedLink marketDataLink = fixture.answerLogin(LoginStatus.ACCEPTED);
+        link.deliver(new CutOffEncoder(), _ -> {});
+        marketDataLink.deliver(new CutOffEncoder(), _ -> {});
+        fixture.advanceTime(1);
+
+        assertThat(fixture.notifications).containsExactly("cut off", "cut off");
+    }
+
+    @Test
+    void reportsAWatchedBookAsRejectedWhenItsConnectionFailsAndCanWatchItAgain() {
+        session.subscribe(FeedKind.MARKET, 3, 0);
+        fixture.session.watchBook(3, _ -> {});
+        fixture.answerLogin(LoginStatus.ACCEPTED)
+                .deliver(
+                        new ClosingEncoder(),
+                        closing -> closing.reason(CloseReason.SUPERSEDED).message(""));
+        fixture.answerLogin(LoginStatus.STALE_CONNECTION);
+        assertThat(fixture.notifications).containsExactly("rejected");
+
+        fixture.session.watchBook(3, _ -> {});
+        fixture.advanceTime(1);
+        assertThat(link.takeFrames(ReadDecoder.TEMPLATE_ID)).hasSize(1);
+    }
+
+    private CompletableFuture<Void> startSubscription() {
+        return fixture.session.startSubscription(FeedKind.ACCOUNT, 0, TIMEOUT_MS);
+    }
+
+    /** Delivers the reply, and then the event {@code nextSequence}. */
+    private void deliverReply(ScriptedLink target, long subscribeNumber, SubscriptionStatus status, long nextSequence) {
+        target.deliver(
+                new SubscriptionReplyEncoder(),
+                reply -> reply.feed(FeedKind.ACCOUNT)
+                        .status(status)
+                        .nextSequence(nextSequence)
+                        .subscribeNumber(subscribeNumber));
+        deliverEvent(target, nextSequence);
+    }
+
+    private void deliverEvent(ScriptedLink target, long sequence) {
+        target.deliver(new BalanceEventEncoder(), event -> event.sequence(sequence));
+        fixture.advanceTime(1);
+    }
+}
