@@ -1,17 +1,20 @@
 # kb07-cancel-symbol: a cancel can ignore its symbol
 
-State: open.
+State: fixed.
 
-This is what remains of a documented limit; see kb07-web.
+That holds under rules version 4. Versions 2 and 3 must keep executing byte for byte, so an exchange keeps the bug until its upgrade is complete.
 
-**How it shows.** A key with the `trade` scope alone cancels an order by its id, with the `symbol` of another market. The order was placed through another
-gateway, or before the key's latest 1,024. It is cancelled, although the call should be error -2011. Since new-web-01 and new-web-02, the same holds for a key with
-the `read` scope if the read of the order fails, or if its connection has another call of the key pending.
+This was what remained of a documented limit; see kb07-web.
 
-**Cause.** The engine's cancel has no market, and such a key may not read the order. For other keys, requiring the read refused correct cancels.
+**How it showed.** A key with the `trade` scope alone cancelled an order by its id, with the `symbol` of another market. The order had been placed through another
+gateway, or before the key's latest 1,024. It was cancelled, although the call should be error -2011. The same held for a key with
+the `read` scope if the read of the order failed, or if its connection had another call of the key pending.
 
-**Attempts.** The gateway remembers the markets of the key's placements, which covers the usual case. Refusing every cancel that it cannot check was rejected:
-the stock clients always send `symbol`, so such a key could not cancel its orders after a gateway's restart, which is worse than cancelling the order that it named. Letting
-the web API's slots read an order would give that read to any holder of the key. The full fix is a market id in `CancelOrder`, under a new rules version; it was not attempted.
+**Cause.** The engine's cancel had no market, and such a key may not read the order. For other keys, requiring the read refused correct cancels.
 
-**Test.** `CallEffectTest.checksTheMarketOfAnyOrderForAKeyThatMayNotRead` and `checksTheMarketOfAnOrderWhoseReadFails` are expected failures.
+**Fix.** A cancel with a `symbol` is a `CancelMatchingOrder`; see [new-web-05](new-web-05-pipelined-amends-refuse-later-calls.md), which also has the cost.
+
+**Rejected.** Refusing every cancel that the gateway cannot check: the stock clients always send `symbol`. Letting the web API's slots read an order would give that read to any holder of the key.
+
+**Tests.** `OrderTargetTest.checksTheMarketOfAnyOrderForAKeyThatMayNotRead` and `checksTheMarketOfAnOrderWhoseReadFails`.
+`checksTheMarketForAKeyThatMayNotReadUnderRulesVersion3` is an expected failure.

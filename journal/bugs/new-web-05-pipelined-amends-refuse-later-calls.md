@@ -1,19 +1,26 @@
 # new-web-05: pipelined amends and algo cancels get later calls refused
 
-State: open.
+State: fixed.
 
-Found by an independent model tester. It is a regression from 4cf8e2c, caused by 1c299641, which made the calls of one connection take effect in order.
+That holds under rules version 4. An exchange that still runs version 2 or 3 keeps the bug until its upgrade is complete.
 
-**How it shows.** A connection pipelines placements, each followed by an amend or an algo cancel of that order, or it pipelines amends of unknown orders.
+Found by an independent model tester. It was a regression from 4cf8e2c, caused by 1c299641, which made the calls of one connection take effect in order.
+
+**How it showed.** A connection pipelined placements, each followed by an amend or an algo cancel of that order, or amends of unknown orders.
 On a healthy exchange on a loaded machine, the tester got -1008 for 323 of 601 calls with amends, and for 288 of 601 with algo cancels; 4cf8e2c refused none.
-A second run got 0 and 21, because the rate depends on the round-trip time. A refused call has no effect, so a refused cancel leaves its order open.
-Ordinary cancels, and amends of acknowledged orders, are not affected.
 
-**Cause.** These calls need the order's terms. If the first read does not find the order, `OrderTargets.readTarget` waits for all earlier results and reads again.
-Later calls cannot submit meanwhile, so the next order is not found by its first read either. The pairs run one at a time, and a call that has waited 900 ms is refused.
+**Cause.** The gateway read the order to check its market, side and trigger. If the read did not find it, the call waited for all earlier results and read again.
+Later calls could not submit meanwhile, so the pairs ran one round trip at a time, and a call that had waited 900 ms was refused.
 
-**Fix.** None has been tried yet: the bug was found too late for an independent test of a change. The fix of new-web-02, to skip the read, does not carry over:
-an amend must check the market before it converts its price and quantity, and an algo cancel must not cancel an order without a trigger.
-The terms of a pending placement cannot replace the read, because that placement may be a duplicate of an order with other terms.
+**Fix.** The new commands `CancelMatchingOrder` and `AmendMatchingOrder` carry the expected terms, and the engine checks them as it executes.
+So these calls submit without a read. A read follows the result, for the reply's fields or to select the error, and holds up no later command.
+Each key's session reads the rules version at its login and every 10 s; under earlier rules it keeps the read.
 
-**Tests.** `PipelinedTargetTest.refusesNoCallAfterPipelinedAmends` and `refusesNoCallAfterPipelinedAlgoCancels` are expected failures.
+**Rejected.** Checking against the terms of a pending placement: that may be a duplicate of an order with other terms. Fields in `CancelOrder` and `AmendOrder`:
+every binary client would have to remove them for older gateways.
+
+**Cost.** Two commands in schema version 3, and one read for each key in 10 s. An amend whose read fails has a reply with fewer fields, where it used to be refused.
+Amends and algo cancels no longer need the `read` scope. After a return to earlier rules, the matching commands that a key has in flight are refused with -1008 once.
+
+**Tests.** `PipelinedTargetTest`, `OrderTargetTest` and `MatchingCommandScenarioTest`. `CallEffectTest` runs under both rules.
+`PipelinedTargetTest.refusesNoCallAfterPipelinedAmendsUnderRulesVersion3` is an expected failure.

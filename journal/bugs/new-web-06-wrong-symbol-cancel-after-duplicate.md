@@ -1,16 +1,16 @@
 # new-web-06: a cancel ignores its symbol after a pipelined duplicate
 
-State: open.
+State: fixed.
 
-Found by an independent model tester. It came with the fix of new-web-02. It is no regression from 4cf8e2c, which ignores the `symbol` of every cancel.
+That holds under rules version 4; [kb07-cancel-symbol](kb07-cancel-symbol-key-without-read-scope.md) covers earlier rules.
 
-**How it shows.** A connection pipelines an order, a second order with the same client order id in another market, and a cancel of that id with the second market's `symbol`.
-The second order is refused as a duplicate. The cancel should be error -2011, but it cancels the first order, in 10 of 10 runs.
+Found by an independent model tester. It came with the fix of new-web-02. It was no regression from 4cf8e2c, which ignores the `symbol` of every cancel.
 
-**Cause.** `PlacedOrders.addSubmission` keeps only the market of an id's latest submission. The cancel agrees with that record, so it does not wait.
-The first placement has no result yet, and the read is skipped because calls are pending.
+**How it showed.** A connection pipelined an order, a second order with the same client order id in another market, and a cancel of that id with the second market's `symbol`.
+The second order was refused as a duplicate. The cancel should be error -2011, but it cancelled the first order, in 10 of 10 runs.
 
-**Fix.** None has been tried yet: the bug was found too late for an independent test of a change. Recording that an id was submitted in several markets would make the cancel wait.
-But then every cancel of such an id would wait, also a correct one, which risks the refusals of new-web-02. A market id in `CancelOrder` would fix it together with kb07-cancel-symbol.
+**Cause.** `PlacedOrders.addSubmission` keeps only the market of an id's latest submission. The cancel agreed with that record, and its read was skipped because calls were pending.
 
-**Test.** `PipelinedTargetTest.checksTheMarketOfACancelAfterADuplicateInThatMarket` is an expected failure.
+**Fix.** The engine checks the market; see [new-web-05](new-web-05-pipelined-amends-refuse-later-calls.md), which also has the cost.
+
+**Test.** `PipelinedTargetTest.checksTheMarketOfACancelAfterADuplicateInThatMarket`.

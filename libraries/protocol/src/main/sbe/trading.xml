@@ -164,6 +164,23 @@
     <field name="quantityLots" id="3" type="int64"/>
     <data name="clientOrderId" id="4" type="ShortText"/>
   </sbe:message>
+  <!-- CancelOrder, but INVALID_PARAMETER unless the order is in marketId (0 means any) and, with requiresTrigger, has a trigger. -->
+  <sbe:message name="CancelMatchingOrder" id="10" sinceVersion="3">
+    <field name="orderId" id="1" type="int64"/>
+    <field name="marketId" id="2" type="uint16"/>
+    <field name="requiresTrigger" id="3" type="Flag"/>
+    <data name="clientOrderId" id="4" type="ShortText"/>
+  </sbe:message>
+  <!-- AmendOrder, but INVALID_PARAMETER unless the order has this marketId, side and triggerPriceTicks (-1 means any). -->
+  <sbe:message name="AmendMatchingOrder" id="11" sinceVersion="3">
+    <field name="orderId" id="1" type="int64"/>
+    <field name="priceTicks" id="2" type="int64"/>
+    <field name="quantityLots" id="3" type="int64"/>
+    <field name="marketId" id="4" type="uint16"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="triggerPriceTicks" id="6" type="int64"/>
+    <data name="clientOrderId" id="7" type="ShortText"/>
+  </sbe:message>
   <!-- marketId 0 means all markets. The Result value counts the orders; their events follow in slices. -->
   <sbe:message name="MassCancel" id="5">
     <field name="marketId" id="1" type="uint16"/>

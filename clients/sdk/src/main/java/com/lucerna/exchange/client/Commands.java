@@ -7,14 +7,18 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.AdministerEncoder;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderEncoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MassCancelEncoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderEncoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesEncoder;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchEncoder;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
@@ -79,6 +83,40 @@ public final class Commands {
                 .orderId(orderId)
                 .priceTicks(priceTicks)
                 .quantityLots(quantityLots)
+                .clientOrderId((CharSequence) checkClientOrderId(clientOrderId)));
+    }
+
+    /**
+     * As {@link #cancelOrder(long, String)}, but the result is {@code INVALID_PARAMETER} unless the order is in {@code marketId}
+     * (0 means any) and, if {@code requiresTrigger}, has a trigger. Needs rules version 4.
+     */
+    public Commands cancelMatchingOrder(long orderId, String clientOrderId, int marketId, boolean requiresTrigger) {
+        return append(list.begin(new CancelMatchingOrderEncoder())
+                .orderId(orderId)
+                .marketId(checkMarketId(marketId))
+                .requiresTrigger(requiresTrigger ? Flag.YES : Flag.NO)
+                .clientOrderId((CharSequence) checkClientOrderId(clientOrderId)));
+    }
+
+    /**
+     * As {@link #amendOrder(long, String, long, long)}, but the result is {@code INVALID_PARAMETER} unless the order has {@code
+     * marketId}, {@code side} and {@code triggerPriceTicks}, which may be {@link Limits#ANY_TRIGGER_PRICE}. Needs rules version 4.
+     */
+    public Commands amendMatchingOrder(
+            long orderId,
+            String clientOrderId,
+            long priceTicks,
+            long quantityLots,
+            int marketId,
+            Side side,
+            long triggerPriceTicks) {
+        return append(list.begin(new AmendMatchingOrderEncoder())
+                .orderId(orderId)
+                .priceTicks(priceTicks)
+                .quantityLots(quantityLots)
+                .marketId(checkMarketId(marketId))
+                .side(side)
+                .triggerPriceTicks(triggerPriceTicks)
                 .clientOrderId((CharSequence) checkClientOrderId(clientOrderId)));
     }
 

@@ -32,6 +32,9 @@ public final class Limits {
     /** Money is an integer count of 10^-6 of the quote currency. */
     public static final int CASH_DECIMALS = 6;
 
+    /** The {@code triggerPriceTicks} of an {@code AmendMatchingOrder} that every order matches. */
+    public static final long ANY_TRIGGER_PRICE = -1;
+
     private Limits() {}
 
     public static boolean isWebSlot(int slot) {

@@ -7,7 +7,9 @@ import com.lucerna.exchange.gateway.cluster.OperatorLink;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderFlagsDecoder;
@@ -61,8 +63,10 @@ final class AdmissionControl {
     static CommandClass classifyCommand(
             ClientConnection client, DirectBuffer buffer, int offset, int length, long nowNs) {
         return switch (Messages.getTemplateId(buffer, offset)) {
-            case CancelOrderDecoder.TEMPLATE_ID, MassCancelDecoder.TEMPLATE_ID, SetDeadManSwitchDecoder.TEMPLATE_ID ->
-                CommandClass.RISK_REDUCING;
+            case CancelOrderDecoder.TEMPLATE_ID,
+                    CancelMatchingOrderDecoder.TEMPLATE_ID,
+                    MassCancelDecoder.TEMPLATE_ID,
+                    SetDeadManSwitchDecoder.TEMPLATE_ID -> CommandClass.RISK_REDUCING;
             case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID ->
                 OrderFlagsDecoder.reduceOnly(getOrderFlags(buffer, offset, length))
                                 && !client.getBudget().isReduceOnlyLimited(nowNs)
@@ -80,6 +84,7 @@ final class AdmissionControl {
     static boolean canMatch(DirectBuffer buffer, int offset, int length) {
         int templateId = Messages.getTemplateId(buffer, offset);
         return templateId == AmendOrderDecoder.TEMPLATE_ID
+                || templateId == AmendMatchingOrderDecoder.TEMPLATE_ID
                 || (templateId == PlaceOrderDecoder.TEMPLATE_ID
                         && !OrderFlagsDecoder.postOnly(getOrderFlags(buffer, offset, length)));
     }

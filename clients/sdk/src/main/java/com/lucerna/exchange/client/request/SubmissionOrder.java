@@ -3,6 +3,7 @@ package com.lucerna.exchange.client.request;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
@@ -59,7 +60,9 @@ public final class SubmissionOrder {
     private static BatchKind classifyCommand(DirectBuffer buffer, int itemOffset) {
         return switch (Messages.getTemplateId(buffer, itemOffset + MessageList.LENGTH_BYTES)) {
             case PlaceOrderDecoder.TEMPLATE_ID, PlaceConditionalOrderDecoder.TEMPLATE_ID -> BatchKind.PLACEMENT;
-            case CancelOrderDecoder.TEMPLATE_ID, MassCancelDecoder.TEMPLATE_ID -> BatchKind.CANCELLATION;
+            case CancelOrderDecoder.TEMPLATE_ID,
+                    CancelMatchingOrderDecoder.TEMPLATE_ID,
+                    MassCancelDecoder.TEMPLATE_ID -> BatchKind.CANCELLATION;
             default -> BatchKind.OTHER;
         };
     }

@@ -14,7 +14,9 @@ import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageRole;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
@@ -37,6 +39,7 @@ final class CommandDispatcher {
 
     private final ExchangeState state;
     private final InputBuffer input;
+    private final OrderCommands orders;
     private final MassCancels massCancels;
     private final Ledger ledger;
     private final PriceOracle oracle;
@@ -59,6 +62,7 @@ final class CommandDispatcher {
             Administration administration,
             CommandResult result) {
         this.state = state;
+        this.orders = orders;
         this.massCancels = massCancels;
         this.ledger = ledger;
         this.oracle = oracle;
@@ -109,6 +113,8 @@ final class CommandDispatcher {
 
     private ResultCode executeRareCommand(long session, int accountId, long message) {
         return switch (WireFields.TEMPLATE_ID.get(message)) {
+            case CancelMatchingOrderDecoder.TEMPLATE_ID -> orders.cancelMatchingOrder(accountId, message);
+            case AmendMatchingOrderDecoder.TEMPLATE_ID -> orders.amendMatchingOrder(accountId, message);
             case MassCancelDecoder.TEMPLATE_ID ->
                 massCancels.cancelOrders(accountId, input.wrapDecoder(massCancel, message));
             case SetDeadManSwitchDecoder.TEMPLATE_ID ->

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.account;
 
+import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
@@ -24,6 +25,23 @@ public final class OrderFormat {
                 .put("origType", formatType(order))
                 .put("stopPrice", market.formatPrice(order.triggerPriceTicks()));
         return addExecution(reply, market, order.filledLots(), order.filledNotional());
+    }
+
+    /** Writes what is known of an open or filled order from its amend alone. */
+    public static ObjectNode formatAmendResult(CommandResult result, Market market, Side side, long priceTicks) {
+        ObjectNode reply = Json.createObject()
+                .put("symbol", market.getSymbol())
+                .put("side", side.name())
+                .put("price", market.formatPrice(priceTicks))
+                .put("orderId", result.orderId())
+                .put("status", formatUncancelledStatus(result.status(), result.filledLots()))
+                .put("origQty", market.formatQuantity(result.filledLots() + result.remainingLots()))
+                .put("updateTime", result.timeMs());
+        return addExecution(reply, market, result.filledLots(), result.value());
+    }
+
+    private static String formatUncancelledStatus(OrderStatus status, long filledLots) {
+        return status == OrderStatus.FILLED ? "FILLED" : filledLots > 0 ? "PARTIALLY_FILLED" : "NEW";
     }
 
     private static ObjectNode addExecution(ObjectNode reply, Market market, long filledLots, long filledNotional) {
@@ -75,9 +93,7 @@ public final class OrderFormat {
     /** {@code CANCELED} is for what the account asked for, and {@code EXPIRED} for what a trading rule ended. */
     static String formatStatus(OrderState order) {
         if (order.status() != OrderStatus.CANCELLED) {
-            return order.status() == OrderStatus.FILLED
-                    ? "FILLED"
-                    : order.filledLots() > 0 ? "PARTIALLY_FILLED" : "NEW";
+            return formatUncancelledStatus(order.status(), order.filledLots());
         }
         boolean isImmediate = order.triggerPriceTicks() == 0
                 && (order.isMarket()

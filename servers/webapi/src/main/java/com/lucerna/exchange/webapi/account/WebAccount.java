@@ -27,6 +27,7 @@ public final class WebAccount {
     public final UserStream stream;
     public final ListenKeyLease listenKeyLease;
     public final UnknownPlacements unknownPlacements;
+    public final MatchingCommands matchingCommands;
     public final PlacedOrders placedOrders = new PlacedOrders();
 
     /** Bounds the memory of the lists of orders and positions that are being read or formatted. */
@@ -50,6 +51,7 @@ public final class WebAccount {
         this.unknownPlacements = new UnknownPlacements(group);
         this.feed = new AccountFeed(group, options, stream);
         this.session = feed.session;
+        this.matchingCommands = new MatchingCommands(session, timeouts);
         this.clock = clock;
         this.probe = new LoginProbe(network, options, timeouts);
         this.listenKeyLease = new ListenKeyLease(probe, stream.getSubscribers(), clock);
@@ -67,6 +69,7 @@ public final class WebAccount {
                         ? CompletableFuture.completedFuture(number)
                         : probe.logIn(RATE_LIMIT_SLOT, number + 1));
         listenKeyLease.checkStreams();
+        matchingCommands.refreshSupport();
     }
 
     CompletableFuture<Integer> waitForLogin() {

@@ -14,9 +14,11 @@ import com.lucerna.exchange.webapi.market.MarketCatalog;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Binance's calls for conditional orders. Here they are a second view of the orders that have a trigger. */
 public final class AlgoOrderEndpoints {
@@ -48,6 +50,30 @@ public final class AlgoOrderEndpoints {
     }
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        return account.matchingCommands
+                .checkSupport()
+                .thenCompose(isSupported -> isSupported
+                        ? cancelMatchingOrder(account, ticket, parameters)
+                        : cancelAfterRead(account, ticket, parameters));
+    }
+
+    private CompletableFuture<JsonNode> cancelMatchingOrder(WebAccount account, Ticket ticket, Parameters parameters) {
+        String clientAlgoId = getClientAlgoId(parameters);
+        var command = new Commands()
+                .cancelMatchingOrder(
+                        parameters.getLong("algoId", 0),
+                        clientAlgoId,
+                        orders.getMarketId(parameters),
+                        /* requiresTrigger= */ true);
+        return OrderTargets.executeMatching(account, ticket, command, () -> readOrder(account, parameters))
+                .thenCompose(result -> (clientAlgoId.isEmpty()
+                                ? OrderResults.readTerms(account, result.orderId())
+                                        .thenApply(order -> order.map(OrderState::clientOrderId))
+                                : CompletableFuture.completedFuture(Optional.of(clientAlgoId)))
+                        .thenApply(knownId -> formatCancel(result.orderId(), knownId)));
+    }
+
+    private CompletableFuture<JsonNode> cancelAfterRead(WebAccount account, Ticket ticket, Parameters parameters) {
         return OrderTargets.readTarget(
                         account,
                         ticket,
@@ -56,11 +82,13 @@ public final class AlgoOrderEndpoints {
                         createFilter(parameters))
                 .thenCompose(order -> ticket.submitInOrder(() ->
                                 OrderResults.executeCommand(account, new Commands().cancelOrder(order.orderId(), "")))
-                        .thenApply(_ -> Json.createObject()
-                                .put("algoId", order.orderId())
-                                .put("clientAlgoId", order.clientOrderId())
-                                .put("code", "200")
-                                .put("msg", "success")));
+                        .thenApply(_ -> formatCancel(order.orderId(), Optional.of(order.clientOrderId()))));
+    }
+
+    private static JsonNode formatCancel(long algoId, Optional<String> clientAlgoId) {
+        ObjectNode reply = Json.createObject().put("algoId", algoId);
+        clientAlgoId.ifPresent(id -> reply.put("clientAlgoId", id));
+        return reply.put("code", "200").put("msg", "success");
     }
 
     /** Each order takes a cancel of its own. One that has closed meanwhile is no failure. */
@@ -104,9 +132,7 @@ public final class AlgoOrderEndpoints {
 
     /** Selects the orders with a trigger, in the market {@code symbol} if the call names one. */
     private Predicate<OrderState> createFilter(Parameters parameters) {
-        int marketId = parameters.has("symbol")
-                ? catalog.getMarket(parameters.getText("symbol")).getId()
-                : 0;
+        int marketId = orders.getMarketId(parameters);
         return order -> order.triggerPriceTicks() != 0 && (marketId == 0 || order.marketId() == marketId);
     }
 

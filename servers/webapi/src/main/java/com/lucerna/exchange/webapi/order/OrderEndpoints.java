@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lucerna.exchange.client.CommandResult;
 import com.lucerna.exchange.client.Commands;
-import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -79,50 +79,85 @@ public final class OrderEndpoints {
     public CompletableFuture<JsonNode> amendOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         long orderId = parameters.getLong("orderId", 0);
         String clientOrderId = getClientOrderId(parameters);
-        return catalog.resolveMarket(parameters.getText("symbol"))
-                .thenCompose(market -> OrderTargets.readTarget(
-                        account, ticket, orderId, clientOrderId, order -> order.marketId() == market.getId()))
+        return catalog.resolveMarket(parameters.getText("symbol")).thenCompose(market -> {
+            var terms = AmendTerms.parseTerms(parameters, market);
+            return account.matchingCommands
+                    .checkSupport()
+                    .thenCompose(isSupported -> isSupported
+                            ? amendMatchingOrder(account, ticket, orderId, clientOrderId, terms)
+                            : amendAfterRead(account, ticket, orderId, clientOrderId, terms))
+                    .thenCompose(amend -> describeAmend(account, amend, terms));
+        });
+    }
+
+    /** The result of an amend, and its order if a read has found that. */
+    private record Amend(CommandResult result, Optional<OrderState> order) {}
+
+    private static CompletableFuture<Amend> amendMatchingOrder(
+            WebAccount account, Ticket ticket, long orderId, String clientOrderId, AmendTerms terms) {
+        var command = new Commands()
+                .amendMatchingOrder(
+                        orderId,
+                        clientOrderId,
+                        terms.priceTicks(),
+                        terms.quantityLots(),
+                        terms.market().getId(),
+                        terms.side(),
+                        terms.triggerPriceTicks());
+        return OrderTargets.executeMatching(
+                        account,
+                        ticket,
+                        command,
+                        () -> findOrder(account, orderId, clientOrderId, terms::hasMarketOf)
+                                .thenAccept(terms::checkOrder))
+                .thenCompose(result -> result.status() == OrderStatus.CANCELLED
+                        ? completedFuture(new Amend(result, Optional.empty()))
+                        : OrderResults.readTerms(account, result.orderId())
+                                .thenApply(order -> new Amend(result, order)));
+    }
+
+    private static CompletableFuture<Amend> amendAfterRead(
+            WebAccount account, Ticket ticket, long orderId, String clientOrderId, AmendTerms terms) {
+        return OrderTargets.readTarget(account, ticket, orderId, clientOrderId, terms::hasMarketOf)
                 .thenCompose(order -> {
-                    MarketParameters market =
-                            catalog.getMarket(order.marketId()).getParameters();
-                    long priceTicks = market.toTicks(parameters.getDecimal("price"));
-                    long quantityLots = market.toLots(parameters.getDecimal("quantity"));
-                    if (priceTicks <= 0
-                            || quantityLots <= 0
-                            || !parameters
-                                    .getText("side")
-                                    .equalsIgnoreCase(order.side().name())) {
-                        throw new ApiException(
-                                ApiException.BAD_PARAMETER,
-                                "price and quantity must be positive, and side must be that of the order.");
-                    }
-                    parameters.getChoice("priceMatch", "NONE", Map.of("NONE", true));
-                    if (parameters.has("stopPrice")
-                            && market.toTicks(parameters.getDecimal("stopPrice")) != order.triggerPriceTicks()) {
-                        throw new ApiException(ApiException.UNREAD_PARAMETER, "An amend cannot change stopPrice.");
-                    }
-                    return ticket.submitInOrder(() -> OrderResults.executeCommand(
-                                    account, new Commands().amendOrder(order.orderId(), priceTicks, quantityLots)))
-                            .thenCompose(result -> result.status() == OrderStatus.CANCELLED
-                                    ? describeCancelledOrder(account, result, Optional.empty())
-                                    : completedFuture(formatOrder(order.withTerms(priceTicks, quantityLots)
-                                            .withResult(result))));
+                    terms.checkOrder(order);
+                    var command = new Commands().amendOrder(order.orderId(), terms.priceTicks(), terms.quantityLots());
+                    return ticket.submitInOrder(() -> OrderResults.executeCommand(account, command))
+                            .thenApply(result -> new Amend(result, Optional.of(order)));
                 });
+    }
+
+    private CompletableFuture<JsonNode> describeAmend(WebAccount account, Amend amend, AmendTerms terms) {
+        CommandResult result = amend.result();
+        if (result.status() == OrderStatus.CANCELLED) {
+            return describeCancelledOrder(account, result, Optional.empty());
+        }
+        return completedFuture(amend.order()
+                .map(order -> formatOrder(order.withTerms(terms.priceTicks(), terms.quantityLots())
+                        .withResult(result)))
+                .orElseGet(
+                        () -> OrderFormat.formatAmendResult(result, terms.market(), terms.side(), terms.priceTicks())));
     }
 
     public CompletableFuture<JsonNode> cancelOrder(WebAccount account, Ticket ticket, Parameters parameters) {
         return checkSymbol(account, ticket, parameters)
-                .thenCompose(_ -> ticket.submitInOrder(() -> submitCancel(account, parameters)));
+                .thenCompose(marketId -> ticket.submitInOrder(() -> submitCancel(account, parameters, marketId)));
     }
 
-    private CompletableFuture<Boolean> checkSymbol(WebAccount account, Ticket ticket, Parameters parameters) {
+    /** Returns the id of the market that the engine must check, or 0 if the call names none or the rules have no such check. */
+    private CompletableFuture<Integer> checkSymbol(WebAccount account, Ticket ticket, Parameters parameters) {
         long orderId = parameters.getLong("orderId", 0);
         String clientOrderId = getClientOrderId(parameters);
-        return parameters.has("symbol")
-                ? catalog.resolveMarket(parameters.getText("symbol"))
-                        .thenCompose(
-                                market -> OrderTargets.checkMarket(account, ticket, orderId, clientOrderId, market))
-                : completedFuture(true);
+        if (!parameters.has("symbol")) {
+            return completedFuture(0);
+        }
+        return catalog.resolveMarket(parameters.getText("symbol"))
+                .thenCompose(market -> account.matchingCommands
+                        .checkSupport()
+                        .thenCompose(isSupported -> isSupported
+                                ? completedFuture(market.getId())
+                                : OrderTargets.checkMarket(account, ticket, orderId, clientOrderId, market)
+                                        .thenApply(_ -> 0)));
     }
 
     private static String getClientOrderId(Parameters parameters) {
@@ -130,11 +165,12 @@ public final class OrderEndpoints {
     }
 
     /** The read for the reply's fields follows the cancel at once, and is repeated if it overtakes it. */
-    private CompletableFuture<JsonNode> submitCancel(WebAccount account, Parameters parameters) {
+    private CompletableFuture<JsonNode> submitCancel(WebAccount account, Parameters parameters, int marketId) {
         long orderId = parameters.getLong("orderId", 0);
         String clientOrderId = getClientOrderId(parameters);
-        CompletableFuture<CommandResult> outcome =
-                OrderResults.executeCommand(account, new Commands().cancelOrder(orderId, clientOrderId));
+        CompletableFuture<CommandResult> outcome = marketId == 0
+                ? OrderResults.executeCommand(account, new Commands().cancelOrder(orderId, clientOrderId))
+                : OrderTargets.cancelInMarket(account, orderId, clientOrderId, catalog.getMarket(marketId));
         CompletableFuture<Optional<OrderState>> firstRead =
                 account.session.readOrder(orderId, clientOrderId).exceptionally(_ -> Optional.empty());
         return outcome.thenCompose(
@@ -170,19 +206,20 @@ public final class OrderEndpoints {
         String idName = listName.startsWith("orig") ? "origClientOrderId" : "orderId";
         String symbol = parameters.getText("symbol");
         // Each item starts inside a stage, so that its failure stays its own.
-        List<CompletableFuture<Parameters>> checkedItems = parameters
+        List<CompletableFuture<Supplier<CompletableFuture<JsonNode>>>> checkedItems = parameters
                 .getArray(listName, MAX_BATCH_LENGTH)
                 .valueStream()
                 .map(id -> Parameters.fromJson(
                         Json.createObject().put("symbol", symbol).set(idName, id)))
                 .map(item -> completedFuture(item)
                         .thenCompose(_ -> checkSymbol(account, ticket, item))
-                        .thenApply(_ -> item))
+                        .<Supplier<CompletableFuture<JsonNode>>>thenApply(
+                                marketId -> () -> submitCancel(account, item, marketId)))
                 .toList();
         return Futures.collectAll(checkedItems)
                 .handle((_, _) -> true)
-                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectBatch(checkedItems.stream()
-                        .map(checked -> checked.thenCompose(item -> submitCancel(account, item))))));
+                .thenCompose(_ -> ticket.submitInOrder(() -> OrderResults.collectBatch(
+                        checkedItems.stream().map(checked -> checked.thenCompose(Supplier::get)))));
     }
 
     public CompletableFuture<JsonNode> cancelAllOrders(WebAccount account, Ticket ticket, Parameters parameters) {
@@ -245,7 +282,7 @@ public final class OrderEndpoints {
         return openOrderLists.readOrders(account, getMarketId(parameters), CompletableFuture::completedFuture);
     }
 
-    private int getMarketId(Parameters parameters) {
+    int getMarketId(Parameters parameters) {
         return parameters.has("symbol")
                 ? catalog.getMarket(parameters.getText("symbol")).getId()
                 : 0;

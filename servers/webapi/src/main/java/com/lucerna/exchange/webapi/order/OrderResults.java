@@ -35,6 +35,16 @@ public final class OrderResults {
         return account.session.readOrder(orderId, "").exceptionally(_ -> Optional.empty());
     }
 
+    /** As {@link #readBack}, but takes an order that the engine has forgotten meanwhile from its last event. */
+    static CompletableFuture<Optional<OrderState>> readTerms(WebAccount account, long orderId) {
+        return account.session
+                .readOrder(orderId, "")
+                .thenCompose(known -> known.isPresent()
+                        ? CompletableFuture.completedFuture(known)
+                        : account.waitForClosedOrder(orderId))
+                .exceptionally(_ -> Optional.empty());
+    }
+
     /** Returns a list with each item's reply or error. */
     static CompletableFuture<JsonNode> collectBatch(Stream<CompletableFuture<JsonNode>> items) {
         return Futures.collectAll(items.map(item -> item.exceptionally(

@@ -2,21 +2,78 @@ package com.lucerna.exchange.webapi.order;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.lucerna.exchange.client.CommandResult;
+import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.OrderState;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.webapi.account.WebAccount;
 import com.lucerna.exchange.webapi.call.ApiException;
 import com.lucerna.exchange.webapi.market.Market;
 import com.lucerna.exchange.webapi.session.CallSequencer.Ticket;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the order that an amend or a cancel names. Its market, side and trigger never change, so they may be read before
+ * Checks the order that an amend or a cancel names. From rules version 4 on, the engine does that as it executes the command.
+ * Under earlier rules the order is read first. Its market, side and trigger never change, so they may be read before
  * the earlier calls of the connection have executed. Only if the order is not found does {@link #readTarget} wait for those.
  */
 final class OrderTargets {
+    private static final Set<Integer> TARGET_ERROR_CODES =
+            Set.of(ApiException.NO_SUCH_ORDER, ApiException.BAD_PARAMETER, ApiException.UNREAD_PARAMETER);
+
     private OrderTargets() {}
+
+    /**
+     * Executes a matching command, and fails unless its result is {@code OK}. If no open order matches, {@code errorSelector}
+     * reads the order and fails with a more exact error; a failure of that read leaves the engine's error.
+     */
+    static CompletableFuture<CommandResult> executeMatching(
+            WebAccount account, Ticket ticket, Commands command, Supplier<CompletableFuture<?>> errorSelector) {
+        return ticket.submitInOrder(() -> account.matchingCommands.submitCommand(command))
+                .thenCompose(result -> {
+                    ticket.release();
+                    if (result.code() != ResultCode.INVALID_PARAMETER && result.code() != ResultCode.ORDER_NOT_OPEN) {
+                        OrderResults.checkResult(result);
+                        return completedFuture(result);
+                    }
+                    return errorSelector.get().handle((_, failure) -> {
+                        throw selectError(result.code(), failure);
+                    });
+                });
+    }
+
+    private static ApiException selectError(ResultCode code, @Nullable Throwable failure) {
+        ApiException error = failure == null ? null : ApiException.fromFailure(failure);
+        if (error != null && TARGET_ERROR_CODES.contains(error.getCode())) {
+            return error;
+        }
+        return code == ResultCode.ORDER_NOT_OPEN
+                ? ApiException.fromResultCode(code)
+                : new ApiException(
+                        ApiException.BAD_PARAMETER, "The order's market, side or trigger differs from the call's.");
+    }
+
+    static CompletableFuture<CommandResult> cancelInMarket(
+            WebAccount account, long orderId, String clientOrderId, Market market) {
+        var command = new Commands()
+                .cancelMatchingOrder(orderId, clientOrderId, market.getId(), /* requiresTrigger= */ false);
+        return account.matchingCommands.submitCommand(command).thenApply(result -> {
+            if (result.code() == ResultCode.INVALID_PARAMETER) {
+                throw createMarketError(market);
+            }
+            OrderResults.checkResult(result);
+            return result;
+        });
+    }
+
+    private static ApiException createMarketError(Market market) {
+        return new ApiException(
+                ApiException.UNKNOWN_ORDER, "The order is not in the market symbol=" + market.getSymbol() + ".");
+    }
 
     /** Returns the order if the engine knows it and it passes {@code filter}. */
     static CompletableFuture<OrderState> readTarget(
@@ -59,9 +116,7 @@ final class OrderTargets {
                 })
                 .thenApply(marketId -> {
                     if (marketId != 0 && marketId != market.getId()) {
-                        throw new ApiException(
-                                ApiException.UNKNOWN_ORDER,
-                                "The order is not in the market symbol=" + market.getSymbol() + ".");
+                        throw createMarketError(market);
                     }
                     return true;
                 });

@@ -11,10 +11,14 @@ import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call does what it says or is an error, and the calls of one connection take effect in order. */
+@ParameterizedClass(name = "rulesVersion={0}")
+@ValueSource(ints = {3, 4})
 class CallEffectTest {
     private static final String STOP = "symbol=M1&side=BUY&type=STOP&quantity=1&price=5&triggerPrice=9&clientAlgoId=";
     private static final String AMEND = "symbol=M1&side=BUY&quantity=1&price=6&origClientOrderId=";
@@ -25,8 +29,12 @@ class CallEffectTest {
     private final ScriptedOrders orders = fixture.shard.orders;
     private TestConnection connection;
 
+    @Parameter
+    int rulesVersion;
+
     @BeforeEach
     void connect() throws Exception {
+        orders.rulesVersion = rulesVersion;
         connection = fixture.connectTrader();
     }
 
@@ -192,29 +200,6 @@ class CallEffectTest {
         assertThat(status != 200 || orders.effects.size() == 2)
                 .as("a second order is placed or refused")
                 .isTrue();
-    }
-
-    @Test
-    @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
-    void checksTheMarketOfAnyOrderForAKeyThatMayNotRead() throws IOException {
-        fixture.shard.hasReadScope = false;
-        orders.addOrder(1, "elsewhere", 5, 0);
-
-        sendCall("DELETE", "v1/order", "symbol=M2&orderId=1");
-
-        assertThat(orders.effects).as("effects on the order of another market").isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
-    void checksTheMarketOfAnOrderWhoseReadFails() throws IOException {
-        sendCall("POST", "v1/order", ORDER + "here");
-        orders.addOrder(1, "elsewhere", 5, 0);
-        fixture.shard.isReadRateLimited = true;
-
-        sendCall("DELETE", "v1/order", "symbol=M2&orderId=2");
-
-        assertThat(orders.effects).as("effects on the order of another market").containsExactly("place here");
     }
 
     private TestConnection.Response sendCall(String method, String path, String parameters) throws IOException {

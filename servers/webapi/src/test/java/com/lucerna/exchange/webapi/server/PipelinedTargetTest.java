@@ -37,7 +37,6 @@ class PipelinedTargetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-web-05", message = "statuses of the pipelined calls")
     void refusesNoCallAfterPipelinedAmends() throws IOException {
         assertNoCallIsRefused(clientOrderId -> Stream.of(
                 fixture.signRequest("POST", "v1/order", ORDER + clientOrderId),
@@ -46,6 +45,14 @@ class PipelinedTargetTest {
 
     @Test
     @ExpectedFailure(bug = "new-web-05", message = "statuses of the pipelined calls")
+    void refusesNoCallAfterPipelinedAmendsUnderRulesVersion3() throws IOException {
+        fixture.shard.orders.rulesVersion = 3;
+        connection.call(fixture.signRequest("PUT", "v1/order", AMEND + "first"));
+
+        refusesNoCallAfterPipelinedAmends();
+    }
+
+    @Test
     void refusesNoCallAfterPipelinedAlgoCancels() throws IOException {
         assertNoCallIsRefused(clientOrderId -> Stream.of(
                 fixture.signRequest("POST", "v1/algoOrder", STOP + clientOrderId),
@@ -53,7 +60,6 @@ class PipelinedTargetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-web-06", message = "effects of cancels with symbol=M2")
     void checksTheMarketOfACancelAfterADuplicateInThatMarket() throws IOException {
         fixture.shard.delayedTemplates.add(RequestsDecoder.TEMPLATE_ID);
 
@@ -70,6 +76,18 @@ class PipelinedTargetTest {
         assertThat(fixture.shard.orders.effects)
                 .as("effects of cancels with symbol=M2")
                 .noneMatch(effect -> effect.startsWith("cancel"));
+    }
+
+    @Test
+    void refusesNoCallAfterPipelinedAmendsOfUnknownOrders() throws IOException {
+        fixture.shard.delayedTemplates.add(ReadDecoder.TEMPLATE_ID);
+        for (int index = 0; index < PAIR_COUNT; index++) {
+            connection.sendRequests(fixture.signRequest("PUT", "v1/order", AMEND + "unknown-" + index));
+        }
+        connection.sendRequests(fixture.signRequest("POST", "v1/order", ORDER + "last"));
+
+        assertThat(connection.readStatuses(PAIR_COUNT)).containsOnly(400);
+        assertThat(connection.readStatuses(1)).containsExactly(200);
     }
 
     /** Pipelines the requests that {@code pairFactory} creates for each client order id, while every read is delayed. */

@@ -4,7 +4,9 @@ import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
@@ -22,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /** One account's buy orders of one lot, which never trade. Order ids count from 1. */
@@ -37,6 +40,8 @@ final class ScriptedOrders {
 
     /** Each command that took effect, as its verb and the order's client order id. */
     final List<String> effects = new CopyOnWriteArrayList<>();
+
+    volatile int rulesVersion = 4;
 
     private final List<Order> orders = new CopyOnWriteArrayList<>();
 
@@ -78,8 +83,38 @@ final class ScriptedOrders {
                 var amend = wrapDecoder(new AmendOrderDecoder(), frame, offset);
                 changeOrder(amend.orderId(), amend.clientOrderId(), "amend", OrderStatus.OPEN, result);
             }
+            case CancelMatchingOrderDecoder.TEMPLATE_ID -> {
+                var cancel = wrapDecoder(new CancelMatchingOrderDecoder(), frame, offset);
+                String clientOrderId = cancel.clientOrderId();
+                Predicate<Order> isMatch = order -> (cancel.marketId() == 0 || cancel.marketId() == order.marketId)
+                        && (cancel.requiresTrigger() == Flag.NO || order.triggerPriceTicks != 0);
+                if (checkMatch(cancel.orderId(), clientOrderId, isMatch, result)) {
+                    changeOrder(cancel.orderId(), clientOrderId, "cancel", OrderStatus.CANCELLED, result);
+                }
+            }
+            case AmendMatchingOrderDecoder.TEMPLATE_ID -> {
+                var amend = wrapDecoder(new AmendMatchingOrderDecoder(), frame, offset);
+                String clientOrderId = amend.clientOrderId();
+                Predicate<Order> isMatch = order -> amend.marketId() == order.marketId
+                        && amend.side() == Side.BUY
+                        && (amend.triggerPriceTicks() == -1 || amend.triggerPriceTicks() == order.triggerPriceTicks);
+                if (checkMatch(amend.orderId(), clientOrderId, isMatch, result)) {
+                    changeOrder(amend.orderId(), clientOrderId, "amend", OrderStatus.OPEN, result);
+                }
+            }
             default -> effects.add("cancel all");
         }
+    }
+
+    /** Sets the code of {@code result}, and returns whether the matching command goes on. */
+    private boolean checkMatch(long orderId, String clientOrderId, Predicate<Order> isMatch, ResultEncoder result) {
+        boolean isMismatch = findOrder(orderId, clientOrderId)
+                .filter(order -> order.status != OrderStatus.CANCELLED && !isMatch.test(order))
+                .isPresent();
+        ResultCode code =
+                rulesVersion < 4 ? ResultCode.MALFORMED : isMismatch ? ResultCode.INVALID_PARAMETER : ResultCode.OK;
+        result.code(code);
+        return code == ResultCode.OK;
     }
 
     private void placeOrder(

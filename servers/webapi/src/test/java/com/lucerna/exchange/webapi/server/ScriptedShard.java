@@ -260,7 +260,8 @@ final class ScriptedShard implements LinkListener {
                 account.positionsCount(0);
                 yield account;
             }
-            case ExchangeQueryDecoder.TEMPLATE_ID -> replyWriter.begin(new ExchangeReplyEncoder());
+            case ExchangeQueryDecoder.TEMPLATE_ID ->
+                replyWriter.begin(new ExchangeReplyEncoder()).rulesVersion(orders.rulesVersion);
             default -> replyWriter.begin(new HistoryRefusedEncoder()).reason(HistoryRefusalReason.NO_ARCHIVE);
         };
     }

@@ -5,8 +5,10 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthQueryDecoder;
@@ -78,6 +80,9 @@ final class MessageValidator {
     }
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
+        if (decoder instanceof CancelMatchingOrderDecoder || decoder instanceof AmendMatchingOrderDecoder) {
+            return version < 3 ? -1 : decoder.sbeBlockLength();
+        }
         if (version > 1) {
             return decoder.sbeBlockLength();
         }
@@ -112,6 +117,8 @@ final class MessageValidator {
                     PlaceConditionalOrderDecoder _,
                     CancelOrderDecoder _,
                     AmendOrderDecoder _,
+                    CancelMatchingOrderDecoder _,
+                    AmendMatchingOrderDecoder _,
                     OrderQueryDecoder _ -> 1 + Byte.toUnsignedInt(buffer.getByte(offset));
             case AdministerDecoder _, RequestsInputDecoder _, OrdersQueryDecoder _, BookQueryDecoder _ ->
                 Short.BYTES + MessageList.getMessageLength(buffer, offset);
@@ -142,6 +149,9 @@ final class MessageValidator {
                                 order.timeInForce().value(),
                                 order.selfTrade().value(),
                                 order.triggerKind().value());
+            case CancelMatchingOrderDecoder command ->
+                areDefined(command.requiresTrigger().value());
+            case AmendMatchingOrderDecoder command -> areDefined(command.side().value());
             case MassCancelDecoder command -> areDefined(command.side().value());
             case IssueKeyDecoder command -> (command.scopes().getRaw() & ~DEFINED_SCOPES) == 0;
             case SetMarketModeDecoder command ->

@@ -3,8 +3,11 @@ package com.lucerna.exchange.reference.model;
 import static com.lucerna.exchange.reference.model.Rejection.require;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
@@ -219,22 +222,45 @@ final class OrderEntry {
     }
 
     Outcome cancelOrder(Account account, CancelOrderDecoder command) {
+        return cancelOrder(selectOrder(account, command.orderId(), command.clientOrderId()));
+    }
+
+    Outcome cancelMatchingOrder(Account account, CancelMatchingOrderDecoder command) {
         Order order = selectOrder(account, command.orderId(), command.clientOrderId());
+        require(command.marketId() == 0 || command.marketId() == order.market.id, ResultCode.INVALID_PARAMETER);
+        require(
+                command.requiresTrigger() == Flag.NO || order.triggerKind != TriggerKind.NONE,
+                ResultCode.INVALID_PARAMETER);
+        return cancelOrder(order);
+    }
+
+    private Outcome cancelOrder(Order order) {
         registry.removeOrder(order, OrderReason.CANCEL_REQUESTED);
         return Outcome.describeOrder(ResultCode.OK, order);
     }
 
     Outcome amendOrder(Account account, AmendOrderDecoder command) {
         Order order = selectOrder(account, command.orderId(), command.clientOrderId());
+        return amendOrder(account, order, command.priceTicks(), command.quantityLots());
+    }
+
+    Outcome amendMatchingOrder(Account account, AmendMatchingOrderDecoder command) {
+        Order order = selectOrder(account, command.orderId(), command.clientOrderId());
+        require(command.marketId() == order.market.id && command.side() == order.side, ResultCode.INVALID_PARAMETER);
+        require(
+                command.triggerPriceTicks() == -1 || command.triggerPriceTicks() == order.triggerPriceTicks,
+                ResultCode.INVALID_PARAMETER);
+        return amendOrder(account, order, command.priceTicks(), command.quantityLots());
+    }
+
+    private Outcome amendOrder(Account account, Order order, long requestedTicks, long requestedLots) {
         Market market = order.market;
         require(order.status == OrderStatus.OPEN, ResultCode.INVALID_TRIGGER);
         require(!order.isExpired(state.latestMs) && !order.isSuspended, ResultCode.INVALID_EXPIRY);
         require(market.isAcceptingOrders(), ResultCode.MARKET_MODE);
-        require(
-                Arithmetic.isInRange(command.quantityLots(), 0, market.parameters.maxOrderLots),
-                ResultCode.INVALID_QUANTITY);
-        long priceTicks = command.priceTicks() == 0 ? order.priceTicks : command.priceTicks();
-        long quantityLots = command.quantityLots() == 0 ? order.quantityLots : command.quantityLots();
+        require(Arithmetic.isInRange(requestedLots, 0, market.parameters.maxOrderLots), ResultCode.INVALID_QUANTITY);
+        long priceTicks = requestedTicks == 0 ? order.priceTicks : requestedTicks;
+        long quantityLots = requestedLots == 0 ? order.quantityLots : requestedLots;
         require(market.isValidPrice(priceTicks), ResultCode.INVALID_PRICE);
         if (order.isReduceOnly) {
             quantityLots = Math.min(

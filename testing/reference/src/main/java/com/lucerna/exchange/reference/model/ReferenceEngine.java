@@ -9,7 +9,9 @@ import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.AdministerDecoder;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.AmendOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.CancelOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
@@ -113,6 +115,9 @@ public final class ReferenceEngine implements BatchExecutor {
                     orderEntry.placeOrder(authorizeTrading(key), session.slot, OrderRequest.decodeCommand(command));
                 case CancelOrderDecoder command -> orderEntry.cancelOrder(authorizeTrading(key), command);
                 case AmendOrderDecoder command -> orderEntry.amendOrder(authorizeTrading(key), command);
+                case CancelMatchingOrderDecoder command ->
+                    orderEntry.cancelMatchingOrder(authorizeTrading(key), command);
+                case AmendMatchingOrderDecoder command -> orderEntry.amendMatchingOrder(authorizeTrading(key), command);
                 case MassCancelDecoder command -> orderEntry.massCancelOrders(authorizeTrading(key), command);
                 case SetDeadManSwitchDecoder command -> timers.setDeadManSwitch(authorizeTrading(key), command);
                 case WithdrawDecoder command -> {

@@ -25,6 +25,9 @@ import com.lucerna.exchange.engine.trading.wire.EventWriter;
 import com.lucerna.exchange.engine.trading.wire.InputBuffer;
 import com.lucerna.exchange.engine.trading.wire.WireFields;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.AmendMatchingOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.CancelMatchingOrderDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
@@ -45,6 +48,8 @@ public final class OrderCommands {
     private final EventWriter events;
     private final CommandResult result;
     private final OrderRequest request = new OrderRequest();
+    private final CancelMatchingOrderDecoder cancelMatching = new CancelMatchingOrderDecoder();
+    private final AmendMatchingOrderDecoder amendMatching = new AmendMatchingOrderDecoder();
 
     // The conditions of the order that is being placed.
     private int triggerKind;
@@ -209,6 +214,31 @@ public final class OrderCommands {
             return ResultCode.OK;
         }
         return changeTerms(order, market, (int) priceTicks, newLots);
+    }
+
+    public ResultCode cancelMatchingOrder(int accountId, long message) {
+        CancelMatchingOrderDecoder command = input.wrapDecoder(cancelMatching, message);
+        long order = findChangeableOrder(accountId, message);
+        boolean isMismatch = order != NO_RECORD
+                && ((command.marketId() != 0 && command.marketId() != OrderRecord.MARKET_ID.get(order))
+                        || (command.requiresTrigger() == Flag.YES && getTriggerPriceTicks(order) == 0));
+        return isMismatch ? ResultCode.INVALID_PARAMETER : cancelOrder(accountId, message);
+    }
+
+    /** The message starts with the fields of {@code AmendOrder}. */
+    public ResultCode amendMatchingOrder(int accountId, long message) {
+        AmendMatchingOrderDecoder command = input.wrapDecoder(amendMatching, message);
+        long order = findChangeableOrder(accountId, message);
+        boolean isMismatch = order != NO_RECORD
+                && (command.marketId() != OrderRecord.MARKET_ID.get(order)
+                        || command.side().value() != OrderRecord.getSide(order)
+                        || (command.triggerPriceTicks() != Limits.ANY_TRIGGER_PRICE
+                                && command.triggerPriceTicks() != getTriggerPriceTicks(order)));
+        return isMismatch ? ResultCode.INVALID_PARAMETER : amendOrder(accountId, message);
+    }
+
+    private int getTriggerPriceTicks(long order) {
+        return ConditionRecord.TRIGGER_PRICE_TICKS.get(knownOrders.getCondition(order));
     }
 
     private ResultCode changeTerms(long order, Market market, int priceTicks, int requestedLots) {

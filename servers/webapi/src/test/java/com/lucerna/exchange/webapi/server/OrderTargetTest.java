@@ -1,0 +1,125 @@
+package com.lucerna.exchange.webapi.server;
+
+import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.webapi.call.ApiException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** An amend or a cancel changes only an order with the terms that it names. */
+class OrderTargetTest {
+    private static final String AMEND = "side=BUY&quantity=1&price=6&symbol=";
+
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private final ScriptedOrders orders = fixture.shard.orders;
+    private TestConnection connection;
+
+    @Test
+    void checksTheMarketOfAnyOrderForAKeyThatMayNotRead() throws Exception {
+        fixture.shard.hasReadScope = false;
+        orders.addOrder(1, "elsewhere", 5, 0);
+
+        sendCall("DELETE", "v1/order", "symbol=M2&orderId=1");
+
+        assertThat(orders.effects).as("effects on the order of another market").isEmpty();
+    }
+
+    @Test
+    void checksTheMarketOfAnOrderWhoseReadFails() throws Exception {
+        sendCall("POST", "v1/order", ORDER + "here");
+        orders.addOrder(1, "elsewhere", 5, 0);
+        fixture.shard.isReadRateLimited = true;
+
+        sendCall("DELETE", "v1/order", "symbol=M2&orderId=2");
+
+        assertThat(orders.effects).as("effects on the order of another market").containsExactly("place here");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
+    void checksTheMarketForAKeyThatMayNotReadUnderRulesVersion3() throws Exception {
+        orders.rulesVersion = 3;
+        checksTheMarketOfAnyOrderForAKeyThatMayNotRead();
+    }
+
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {3, 4})
+    void namesTheTermThatDiffers(int rulesVersion) throws Exception {
+        orders.rulesVersion = rulesVersion;
+        orders.addOrder(1, "a", 5, 0);
+
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M2&orderId=1").getCode())
+                .isEqualTo(ApiException.NO_SUCH_ORDER);
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=9").getCode())
+                .isEqualTo(ApiException.NO_SUCH_ORDER);
+        assertThat(sendCall("PUT", "v1/order", AMEND.replace("BUY", "SELL") + "M1&orderId=1")
+                        .getCode())
+                .isEqualTo(ApiException.BAD_PARAMETER);
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1&stopPrice=9")
+                        .getCode())
+                .isEqualTo(ApiException.UNREAD_PARAMETER);
+        assertThat(sendCall("DELETE", "v1/algoOrder", "algoId=1").getCode()).isEqualTo(ApiException.NO_SUCH_ORDER);
+        assertThat(sendCall("DELETE", "v1/order", "orderId=1").status()).isEqualTo(200);
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M1&orderId=1").getCode())
+                .isEqualTo(ApiException.UNKNOWN_ORDER);
+        assertThat(orders.effects).containsExactly("cancel a");
+    }
+
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @ValueSource(ints = {3, 4})
+    void describesAnOrderThatIsNamedByItsId(int rulesVersion) throws Exception {
+        orders.rulesVersion = rulesVersion;
+        orders.addOrder(1, "a", 5, 0);
+        orders.addOrder(1, "stop", 5, 9);
+
+        JsonNode amended = sendCall("PUT", "v1/order", AMEND + "M1&orderId=1").body();
+        assertThat(amended.get("clientOrderId").asString()).isEqualTo("a");
+        assertThat(amended.get("price").asString()).isEqualTo("6");
+        assertThat(sendCall("DELETE", "v1/algoOrder", "algoId=2")
+                        .body()
+                        .get("clientAlgoId")
+                        .asString())
+                .isEqualTo("stop");
+    }
+
+    @Test
+    void reportsAnAmendAsASuccessWhenItsReadFails() throws Exception {
+        sendCall("POST", "v1/order", ORDER + "a");
+        fixture.shard.isReadRateLimited = true;
+
+        assertThat(sendCall("PUT", "v1/order", AMEND + "M2&orderId=1").getCode())
+                .isEqualTo(ApiException.BAD_PARAMETER);
+        JsonNode amended = sendCall("PUT", "v1/order", AMEND + "M1&orderId=1").body();
+        assertThat(amended.get("status").asString()).isEqualTo("NEW");
+        assertThat(amended.get("price").asString()).isEqualTo("6");
+        assertThat(orders.effects).containsExactly("place a", "amend a");
+    }
+
+    @Test
+    void refusesOneCancelAfterAReturnToRulesVersion3() throws Exception {
+        sendCall("POST", "v1/order", ORDER + "a");
+        sendCall("PUT", "v1/order", AMEND + "M1&orderId=1");
+        orders.rulesVersion = 3;
+
+        assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=1").getCode())
+                .isEqualTo(ApiException.REFUSED);
+        assertThat(sendCall("DELETE", "v1/order", "symbol=M1&orderId=1").status())
+                .isEqualTo(200);
+        assertThat(orders.effects).containsExactly("place a", "amend a", "cancel a");
+    }
+
+    /** Connects at the first call, so that a test can set the rules version and the scopes before the login. */
+    private TestConnection.Response sendCall(String method, String path, String parameters) throws Exception {
+        if (connection == null) {
+            connection = fixture.connectTrader();
+        }
+        return connection.call(fixture.signRequest(method, path, parameters));
+    }
+}
