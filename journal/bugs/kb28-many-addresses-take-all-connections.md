@@ -1,15 +1,20 @@
 # kb28: many anonymous addresses can take all connections of a public port
 
-State: open.
+State: fixed.
 
-This is a documented limit.
+This was a documented limit.
 
-**How it shows.** Once as many addresses as the port has connections hold one each, a client from any other address is refused before it can
-authenticate.
+**How it showed.** Once as many addresses as the port has connections held one each, a client from any other address was refused before it could
+authenticate. Idle connections sufficed.
 
-**Cause.** `SourceQuota` evicts only from a source that holds at least two more connections than the new one's source.
+**Cause.** `SourceQuota` evicted only from a source that held at least two more connections than the new one's source.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The first connection of an address replaces the oldest one that has not authenticated. While those fill over half the port, no authenticated
+connection is replaced. So holding connections locks nobody out.
 
-**Test.** `ConnectionQuotaTest.admitsANewAddressWhileOtherAddressesHoldEveryConnection` is an expected failure. It tests the quota, without
-sockets.
+**What no quota can prevent.** Before a client authenticates, a server can tell it from others only by its address. Many addresses that together open connections faster
+than the port can do handshakes compete with it on equal terms. That needs filtering in front of the server, as the manual says.
+
+**Cost.** On a full web port, a new address closes the oldest anonymous connection, which may be a legitimate subscriber of market streams.
+
+**Tests.** `ConnectionQuotaTest` and `SourceQuotaTest`. They test the quota, without sockets.

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a number of items, such as connections, fairly between their sources. One source, such as a proxy, may hold all that the others
- * leave. Once all are taken, a new item replaces the oldest one of the source that holds the most, or is refused
- * if no source holds more than its own then would. Thread-safe.
+ * leave. Once all are taken, a new item replaces the oldest one of the source that holds the most, if that is more than
+ * its own then would. Otherwise the first item of a source replaces the oldest anonymous one, and any other is refused. An item is
+ * anonymous until {@link #moveItem}, and the others are not replaced while the anonymous ones fill over half the quota. Thread-safe.
  */
 public final class SourceQuota<T> {
     private final int capacity;
@@ -22,6 +23,7 @@ public final class SourceQuota<T> {
     private final Map<T, Holder<T>> holdersByItem = new HashMap<>();
     private final TreeSet<Holder<T>> holdersBySize = new TreeSet<>(
             Comparator.<Holder<T>>comparingInt(holder -> holder.items.size()).thenComparingLong(holder -> holder.id));
+    private final SequencedSet<T> anonymousItems = new LinkedHashSet<>();
     private long holderCount;
 
     private static final class Holder<T> {
@@ -50,12 +52,10 @@ public final class SourceQuota<T> {
     public synchronized @Nullable T addItem(Object source, T item) {
         T evicted = null;
         if (holdersByItem.size() >= capacity) {
-            Holder<T> own = holdersBySource.get(source);
-            SequencedSet<T> largest = holdersBySize.last().items;
-            if (largest.size() <= (own == null ? 0 : own.items.size()) + 1) {
+            evicted = selectEviction(holdersBySource.get(source));
+            if (evicted == null) {
                 return item;
             }
-            evicted = largest.getFirst();
             removeItem(evicted);
         }
         Holder<T> holder = holdersBySource.computeIfAbsent(source, _ -> new Holder<>(source, holderCount++));
@@ -63,13 +63,24 @@ public final class SourceQuota<T> {
         holder.items.add(item);
         holdersBySize.add(holder);
         holdersByItem.put(item, holder);
+        anonymousItems.add(item);
         return evicted;
     }
 
-    /** Charges a item to another source, unless it has been removed. */
+    private @Nullable T selectEviction(@Nullable Holder<T> own) {
+        SequencedSet<T> largest = holdersBySize.last().items;
+        boolean isProtected = !anonymousItems.contains(largest.getFirst()) && anonymousItems.size() > capacity / 2;
+        if (largest.size() > (own == null ? 0 : own.items.size()) + 1 && !isProtected) {
+            return largest.getFirst();
+        }
+        return own == null && !anonymousItems.isEmpty() ? anonymousItems.getFirst() : null;
+    }
+
+    /** Charges an item to the source that it has authenticated as, unless it has been removed. */
     public synchronized void moveItem(Object source, T item) {
         if (removeItem(item)) {
             addItem(source, item);
+            anonymousItems.remove(item);
         }
     }
 
@@ -81,6 +92,7 @@ public final class SourceQuota<T> {
         }
         holdersBySize.remove(holder);
         holder.items.remove(item);
+        anonymousItems.remove(item);
         if (holder.items.isEmpty()) {
             holdersBySource.remove(holder.source);
         } else {

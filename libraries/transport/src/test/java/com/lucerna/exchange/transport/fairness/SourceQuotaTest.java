@@ -3,6 +3,8 @@ package com.lucerna.exchange.transport.fairness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class SourceQuotaTest {
@@ -31,6 +33,28 @@ final class SourceQuotaTest {
         quota.moveItem("key 1", "p0");
 
         assertThat(quota.addItem("b", "b0")).isEqualTo("p1");
+    }
+
+    @Test
+    void replacesTheOldestAnonymousItemAndNoAuthenticatedOne() {
+        for (String item : List.of("a", "b", "c", "d")) {
+            quota.addItem(item, item);
+        }
+        quota.moveItem("key 1", "a");
+
+        assertThat(quota.addItem("e", "e")).isEqualTo("b");
+        assertThat(quota.addItem("e", "e2")).isEqualTo("e2");
+        List.of("c", "d", "e").forEach(item -> quota.moveItem("key " + item, item));
+        assertThat(quota.addItem("f", "f")).isEqualTo("f");
+    }
+
+    @Test
+    void keepsTheItemsOfAKeyWhileMostItemsAreAnonymous() {
+        var largeQuota = new SourceQuota<Integer>(10);
+        IntStream.range(0, 10).forEach(item -> largeQuota.addItem(item, item));
+        IntStream.range(0, 3).forEach(item -> largeQuota.moveItem("key", item));
+
+        assertThat(largeQuota.addItem(10, 10)).isEqualTo(3);
     }
 
     @Test

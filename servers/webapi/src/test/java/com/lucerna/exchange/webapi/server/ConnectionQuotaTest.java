@@ -2,14 +2,12 @@ package com.lucerna.exchange.webapi.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import org.junit.jupiter.api.Test;
 
 /** The quota that the web port applies to connections before they have authenticated. */
 class ConnectionQuotaTest {
     @Test
-    @ExpectedFailure(bug = "kb28", message = "the connection to close")
     void admitsANewAddressWhileOtherAddressesHoldEveryConnection() {
         int maxConnections = 100;
         var quota = new SourceQuota<String>(maxConnections);
