@@ -73,9 +73,9 @@ record AccountBudget(
         return unansweredCount.get() >= getWindowSize();
     }
 
-    /** Returns whether the account's connections must not be read for now. */
-    boolean isThrottled(long nowNs) {
-        return resumes.isOverdrawn(nowNs) || (isWindowFull() && pacing.getRefillTimeNs(nowNs) > MAX_PACING_DEBT_NS);
+    /** Returns whether the account's connections are ahead of the pacing rate. */
+    boolean isPaced(long nowNs) {
+        return isWindowFull() && pacing.getRefillTimeNs(nowNs) > MAX_PACING_DEBT_NS;
     }
 
     /** Returns whether the account owes so many match steps that its reduce-only orders count as ordinary ones. */

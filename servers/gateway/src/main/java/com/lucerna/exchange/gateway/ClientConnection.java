@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.LoginDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class ClientConnection implements FeedSink {
 
     // InputThrottle
     boolean isReadPaused;
+    InputThrottle.@Nullable Burst burst;
 
     // ClientTable
     int tableIndex;
@@ -60,6 +62,9 @@ final class ClientConnection implements FeedSink {
     /** The {@code LoginInput} of this connection. */
     byte @Nullable [] loginInput;
 
+    /** Whether the master secret that the login proved has been retired since. */
+    BooleanSupplier isSecretRetired = () -> false;
+
     boolean cancelsOnDisconnect;
     int sessionId;
     int connectionId;
@@ -83,6 +88,9 @@ final class ClientConnection implements FeedSink {
     long nextResultSequence;
     long headLastSequence;
     int outOfOrderCount;
+
+    /** The last request that was reported as unknown. */
+    long lastUnknownSequence;
 
     // SessionBalancer
     long loadIntervalStartNs;

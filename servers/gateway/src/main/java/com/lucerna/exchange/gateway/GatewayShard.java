@@ -46,7 +46,7 @@ public final class GatewayShard implements Agent {
     private final InputSender sender;
     private final OverloadControl overload;
     private final AdmissionControl admission;
-    private final InputThrottle throttle = new InputThrottle();
+    private final InputThrottle throttle;
     private final ClientOutput output;
     private final ClientTable clients;
     private final ShardFeeds feeds;
@@ -75,6 +75,7 @@ public final class GatewayShard implements Agent {
         var clusterListener = new ClusterListener();
         cluster = new ClusterLinks(linkContext, gateway.getDirectory(), gateway.getWatermarkStore(), clusterListener);
         queue = new InputQueue(settings);
+        throttle = new InputThrottle(settings);
         sender = new InputSender(shardId, queue, cluster, metrics, nextTickNs);
         overload = new OverloadControl(nextTickNs);
         admission = new AdmissionControl(settings, queue, sender, cluster, overload);

@@ -131,6 +131,13 @@ final class OutcomeTracker {
             }
             reportedPosition = queue.getNextPosition(reportedPosition);
         }
+        for (InputThrottle.Burst burst; (burst = parts.throttle().pollOverdueBurst(nowNs)) != null; ) {
+            for (long entry = burst.client.headEntry;
+                    entry != InputQueue.NO_ENTRY && decodeEntry(entry).firstSequence() <= burst.lastSequence;
+                    entry = queue.getNextOfConnection(entry)) {
+                reportUnknown(entry);
+            }
+        }
     }
 
     /** Lets the sessions that wait for results move to another gateway before their requests time out. */
@@ -150,6 +157,10 @@ final class OutcomeTracker {
     private void reportUnknown(long entry) {
         RequestsInputDecoder input = decodeEntry(entry);
         ClientConnection client = requireNonNull(parts.clients().findSession(input.sessionId()));
+        if (input.firstSequence() <= client.lastUnknownSequence) {
+            return;
+        }
+        client.lastUnknownSequence = input.firstSequence() + queue.getCommandCount(entry) - 1;
         long firstSequence = Math.max(input.firstSequence(), client.nextResultSequence);
         int count = (int) (input.firstSequence() + queue.getCommandCount(entry) - firstSequence);
         boolean isCutOff = parts.admission().getNoLeaderReason() == RefusalReason.NO_MAJORITY;
@@ -174,7 +185,7 @@ final class OutcomeTracker {
             if (queue.getState(entry) == InputQueue.AWAITING_RESULTS) {
                 RequestsInputDecoder input = decodeEntry(entry);
                 ClientConnection client = requireNonNull(parts.clients().findSession(input.sessionId()));
-                if (input.firstSequence() > client.loginSequence) {
+                if (input.firstSequence() > Math.max(client.loginSequence, client.lastUnknownSequence)) {
                     client.lastForwardedSequence = input.firstSequence() - 1 - input.skippedCount();
                     refuseFrom(client, entry);
                 }

@@ -6,7 +6,6 @@ import static com.lucerna.exchange.gateway.TestMessages.REDUCE_ONLY_ORDER;
 import static com.lucerna.exchange.gateway.TestMessages.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryEncoder;
@@ -15,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An account that stays within its request rate, but causes much work, delays only itself. */
 class AccountBudgetTest {
@@ -77,7 +78,6 @@ class AccountBudgetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb19", message = "answers 1 s after a paced burst")
     void pacedBurstIsAnsweredWithinOneSecondWithoutAMajority() {
         for (int sequence = 1; sequence <= 1_000; sequence++) {
             heavy.sendRequests(sequence, ORDER);
@@ -91,6 +91,42 @@ class AccountBudgetTest {
                 .filter(frame -> frame.startsWith("unknown") || frame.startsWith("refused"))
                 .count();
         assertThat(answerCount).as("answers 1 s after a paced burst").isEqualTo(1_000);
+    }
+
+    @ParameterizedTest(name = "{0} orders, majority lost after {1} ms")
+    @CsvSource({"1000, 0", "1000, 700", "2000, 300", "2000, 850", "5000, 600"})
+    void everyRequestOfAPacedBurstGetsOneAnswerWithinOneSecond(int orderCount, int lossDelayMs) {
+        for (int sequence = 1; sequence <= orderCount; sequence++) {
+            heavy.sendRequests(sequence, ORDER);
+        }
+        fixture.advance(lossDelayMs);
+        fixture.operators.forEach(operator -> operator.isFrozen = true);
+        fixture.advance(900 - lossDelayMs);
+        assertThat(takeAnsweredSequences()).hasSize(orderCount).doesNotHaveDuplicates();
+
+        fixture.advance(2_000);
+        assertThat(takeAnsweredSequences()).isEmpty();
+    }
+
+    @Test
+    void requestAfterAPacedBurstHasItsOwnTimeout() {
+        for (int sequence = 1; sequence <= 100; sequence++) {
+            heavy.sendRequests(sequence, ORDER);
+        }
+        fixture.advance(500);
+        heavy.sendRequests(101, ORDER);
+        fixture.advance(400);
+        assertThat(takeAnsweredSequences()).hasSize(100).doesNotContain("101");
+
+        fixture.advance(500);
+        assertThat(takeAnsweredSequences()).containsExactly("101");
+    }
+
+    private List<String> takeAnsweredSequences() {
+        return heavy.takeReceived().stream()
+                .filter(frame -> frame.startsWith("unknown") || frame.startsWith("refused"))
+                .map(frame -> frame.split(" ", -1)[1])
+                .toList();
     }
 
     @Test
