@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -13,26 +12,23 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509CRL;
-import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the certificates that the exchange's authority has issued and has not revoked. Its source is {@code ca.pem}:
- * the authority's certificate, followed by an X.509 revocation list once there has been a revocation.
+ * the authority's certificate, followed by an X.509 revocation list once there has been a revocation. Each handshake
+ * reads that list again.
  */
 public final class AuthorityTrustManager implements X509TrustManager {
     public static final String REVOCATION_LIST_START = "-----BEGIN X509 CRL-----";
 
     private final X509TrustManager chainValidator;
-    private final Set<BigInteger> revokedSerialNumbers;
+    private final RevocationList revocations;
     private final @Nullable PinnedKeys pinnedKeys;
 
     /** The server certificates that the authority was found to have issued. Only their expiry can change that verdict. */
@@ -41,28 +37,32 @@ public final class AuthorityTrustManager implements X509TrustManager {
     private record ServerCertificate(X509Certificate certificate, String authType) {}
 
     private AuthorityTrustManager(
-            X509TrustManager chainValidator, Set<BigInteger> revokedSerialNumbers, @Nullable PinnedKeys pinnedKeys) {
+            X509TrustManager chainValidator, RevocationList revocations, @Nullable PinnedKeys pinnedKeys) {
         this.pinnedKeys = pinnedKeys;
         this.chainValidator = chainValidator;
-        this.revokedSerialNumbers = revokedSerialNumbers;
+        this.revocations = revocations;
     }
 
     /** Returns the trust manager of a server or the administrator, which also enforces the {@link PinnedKeys}. */
     public static AuthorityTrustManager load(Deployment deployment) {
         AuthorityTrustManager authority = load(deployment.getAuthorityCertificateFile());
         return new AuthorityTrustManager(
-                authority.chainValidator, authority.revokedSerialNumbers, PinnedKeys.fromDeployment(deployment));
+                authority.chainValidator, authority.revocations, PinnedKeys.fromDeployment(deployment));
     }
 
     public static AuthorityTrustManager load(Path authorityFile) {
         try {
-            return parse(Files.readString(authorityFile));
+            return parse(Files.readString(authorityFile), authorityFile);
         } catch (IOException | UserInputException e) {
             throw new UserInputException("cannot load the authority certificate " + authorityFile + ": " + e, e);
         }
     }
 
     public static AuthorityTrustManager parse(String authorityText) {
+        return parse(authorityText, null);
+    }
+
+    private static AuthorityTrustManager parse(String authorityText, @Nullable Path authorityFile) {
         try {
             var parser = CertificateFactory.getInstance("X.509");
             Certificate authority = parser.generateCertificate(openText(authorityText));
@@ -71,21 +71,18 @@ public final class AuthorityTrustManager implements X509TrustManager {
             store.setCertificateEntry("authority", authority);
             var validators = TrustManagerFactory.getInstance("PKIX");
             validators.init(store);
-            int listIndex = authorityText.indexOf(REVOCATION_LIST_START);
-            Set<? extends X509CRLEntry> entries = Set.of();
-            if (listIndex >= 0) {
-                var list = (X509CRL) parser.generateCRL(openText(authorityText.substring(listIndex)));
-                list.verify(authority.getPublicKey());
-                entries = Objects.requireNonNullElse(list.getRevokedCertificates(), entries);
-            }
             return new AuthorityTrustManager(
                     (X509TrustManager) validators.getTrustManagers()[0],
-                    entries.stream().map(X509CRLEntry::getSerialNumber).collect(Collectors.toUnmodifiableSet()),
+                    new RevocationList(authority.getPublicKey(), authorityText, authorityFile),
                     null);
         } catch (IOException | GeneralSecurityException e) {
             throw new UserInputException(
                     "invalid TLS certificate or revocation list of the authority: " + e.getMessage(), e);
         }
+    }
+
+    public RevocationList getRevocations() {
+        return revocations;
     }
 
     @Override
@@ -113,7 +110,8 @@ public final class AuthorityTrustManager implements X509TrustManager {
     }
 
     private void checkRevocationAndPin(X509Certificate certificate) throws CertificateException {
-        if (revokedSerialNumbers.contains(certificate.getSerialNumber())) {
+        revocations.refreshEntries();
+        if (revocations.isRevoked(certificate)) {
             throw new CertificateException("the certificate is revoked: subject="
                     + certificate.getSubjectX500Principal().getName() + " serialNumber="
                     + certificate.getSerialNumber().toString(16));

@@ -28,15 +28,20 @@ public record SecretFingerprints(Path file) {
     /** Returns the secret in {@code secretFile}, and throws if the fingerprint file exists and does not list it. */
     public byte[] readSecret(Path secretFile) {
         byte[] secret = SecretFiles.readSecret(secretFile);
+        if (!isListed(secret)) {
+            throw new UserInputException(secretFile + " has fingerprint=" + computeFingerprint(secret) + ", which "
+                    + file + " does not list: one of the two files is outdated or belongs to another exchange");
+        }
+        return secret;
+    }
+
+    /** Returns whether the fingerprint file lists {@code secret} or does not exist. */
+    boolean isListed(byte[] secret) {
         try {
-            if (Files.exists(file) && !Files.readString(file).contains(computeFingerprint(secret))) {
-                throw new UserInputException(secretFile + " has fingerprint=" + computeFingerprint(secret) + ", which "
-                        + file + " does not list: one of the two files is outdated or belongs to another exchange");
-            }
+            return !Files.exists(file) || Files.readString(file).contains(computeFingerprint(secret));
         } catch (IOException exception) {
             throw new UserInputException("cannot read " + file + ": " + exception, exception);
         }
-        return secret;
     }
 
     /** Lists the secrets in {@code secretFiles} if there is no fingerprint file yet, and otherwise checks them. */

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.transport;
 
 import com.lucerna.exchange.config.PortMapper;
+import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.transport.tls.LinkBuffers;
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -82,6 +84,8 @@ public final class EpollNetwork implements Network {
 
     private boolean isPolling;
     private boolean isClosed;
+    private boolean isCheckingRevocations;
+    private int checkedRevocationCount;
 
     public EpollNetwork(TlsCredentials credentials) {
         this(credentials, ANONYMOUS_LINKS);
@@ -177,6 +181,29 @@ public final class EpollNetwork implements Network {
 
     void addTimer(long delayNs, Runnable action) {
         timers.add(new Timer(System.nanoTime() + delayNs, action));
+    }
+
+    /** From now on, closes each open link whose peer's certificate is revoked. */
+    void startRevocationChecks() {
+        if (!isCheckingRevocations) {
+            isCheckingRevocations = true;
+            checkRevocations();
+        }
+    }
+
+    private void checkRevocations() {
+        RevocationList revocations = credentials.getRevocations();
+        int revocationCount = revocations.getEntryCount();
+        if (revocationCount != checkedRevocationCount) {
+            checkedRevocationCount = revocationCount;
+            for (Selectable selectable : selectables) {
+                if (selectable instanceof TlsLink link) {
+                    link.closeIfRevoked();
+                }
+            }
+        }
+        revocations.startRefresh();
+        addTimer(TimeUnit.MILLISECONDS.toNanos(RevocationList.CHECK_PERIOD_MS), this::checkRevocations);
     }
 
     void enqueue(Selectable selectable) {

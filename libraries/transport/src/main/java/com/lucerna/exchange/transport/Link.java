@@ -46,6 +46,11 @@ public interface Link {
     /** Returns the identity in the peer's certificate. Valid from {@code onOpen}. */
     PeerIdentity getPeer();
 
+    /** Returns whether the peer is a thread of this process, and reaches it without a socket. */
+    default boolean isInProcess() {
+        return false;
+    }
+
     /**
      * Reports that the peer of an accepted {@link LinkKind#CLIENT} link has proved its identity. Until then the link may be
      * closed to make room for one from another address.

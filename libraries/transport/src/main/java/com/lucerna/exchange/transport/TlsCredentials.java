@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.UserInputException;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
@@ -72,7 +73,7 @@ public final class TlsCredentials {
 
     /** Loads the credentials of a client, which only verifies gateways. */
     public static TlsCredentials loadAuthority(Path authorityCertificateFile) {
-        return new TlsCredentials(PemCertificate.readText(authorityCertificateFile), null);
+        return new TlsCredentials(AuthorityTrustManager.load(authorityCertificateFile), null, null);
     }
 
     /** Returns these credentials with {@code binding} applied to every {@link LinkKind#INTERNAL} link. */
@@ -85,6 +86,10 @@ public final class TlsCredentials {
         if (historyBinding != null) {
             historyBinding.checkPeer(peer, engine.getApplicationProtocol());
         }
+    }
+
+    RevocationList getRevocations() {
+        return trustManager.getRevocations();
     }
 
     SSLEngine createEngine(LinkKind kind, boolean isServer) {

@@ -41,6 +41,7 @@ final class TlsHandshake {
     private @Nullable SSLEngine engine;
     private byte[] unreadCiphertext = new byte[0];
     private @Nullable PeerIdentity peer;
+    private @Nullable X509Certificate peerCertificate;
     private @Nullable String failure;
     private boolean hasSentMessage;
     private volatile boolean isCancelled;
@@ -102,6 +103,12 @@ final class TlsHandshake {
     @Nullable
     PeerIdentity getPeer() {
         return peer;
+    }
+
+    /** Returns the certificate of the authenticated peer, or null if it has presented none. */
+    @Nullable
+    X509Certificate getPeerCertificate() {
+        return peerCertificate;
     }
 
     SSLEngine getEngine() {
@@ -217,6 +224,7 @@ final class TlsHandshake {
             throw new SSLException("expected role=GATEWAY, but the certificate has role=" + identity.role());
         }
         credentials.checkHistory(identity, activeEngine);
+        peerCertificate = certificate;
         return identity;
     }
 }

@@ -9,6 +9,7 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteOrder;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -59,6 +60,7 @@ final class TlsLink extends Selectable implements Link {
 
     private @Nullable TlsRecordLayer records;
     private PeerIdentity peer = PeerIdentity.ANONYMOUS;
+    private @Nullable X509Certificate peerCertificate;
     private @Nullable Object attachment;
     private @Nullable TlsLink successor;
     private @Nullable ByteQueue undeliveredInput;
@@ -171,6 +173,7 @@ final class TlsLink extends Selectable implements Link {
         next.undeliveredInput = undeliveredInput;
         next.output = output;
         next.peer = peer;
+        next.peerCertificate = peerCertificate;
         next.attachment = attachment;
         records = null;
         undeliveredInput = null;
@@ -192,6 +195,10 @@ final class TlsLink extends Selectable implements Link {
         isReadPending = true;
         schedule();
         listener.onOpen(this);
+        if (peerCertificate != null) {
+            network.startRevocationChecks();
+            closeIfRevoked();
+        }
     }
 
     @Override
@@ -256,8 +263,14 @@ final class TlsLink extends Selectable implements Link {
         }
     }
 
+    void closeIfRevoked() {
+        if (peerCertificate != null && network.getCredentials().getRevocations().isRevoked(peerCertificate)) {
+            beginClose("the certificate is revoked: peer=" + peer);
+        }
+    }
+
     void evict() {
-        beginClose("its address has the most connections that are not authenticated");
+        beginClose("it is not authenticated, and a connection from another address needs its room");
     }
 
     @Override
@@ -372,6 +385,7 @@ final class TlsLink extends Selectable implements Link {
             handshake = null;
             network.connectWindow.removeLink(this);
             peer = authenticatedPeer;
+            peerCertificate = step.getPeerCertificate();
             if (kind == LinkKind.INTERNAL) {
                 markAuthenticated();
             }

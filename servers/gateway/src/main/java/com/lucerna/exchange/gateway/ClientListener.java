@@ -22,6 +22,7 @@ import com.lucerna.exchange.protocol.sbe.UnsubscribeDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -39,7 +40,7 @@ final class ClientListener implements LinkListener {
             Consumer<ClientConnection> releaseConnection) {}
 
     /** The attachment of a link on its way to another shard: a copy of its authenticated {@code Login}. */
-    private record TransferredLogin(DirectBuffer frame) {}
+    private record TransferredLogin(DirectBuffer frame, BooleanSupplier isSecretRetired) {}
 
     private final int shardIndex;
     private final ShardRoles roles;
@@ -65,6 +66,7 @@ final class ClientListener implements LinkListener {
         link.setAttachment(client);
         parts.clients().add(client);
         if (attachment instanceof TransferredLogin login) {
+            client.isSecretRetired = login.isSecretRetired();
             services.sessions().startSession(client, wrapDecoder(loginDecoder, login.frame(), 0));
         } else {
             services.sessions().sendHello(client);
@@ -78,14 +80,14 @@ final class ClientListener implements LinkListener {
         }
         if (login.keyId() == Limits.OBSERVER_KEY_ID && login.slot() == RelayNetwork.RELAY_SLOT) {
             detachClient(client);
-            services.relay().addLink(client.link);
+            services.relay().addLink(client.link, client.isSecretRetired);
             return;
         }
         ShardRoles.Endpoint target = roles.selectShard(shardIndex, login);
         if (target != null) {
             byte[] frame = new byte[length];
             buffer.getBytes(offset, frame);
-            client.link.setAttachment(new TransferredLogin(new UnsafeBuffer(frame)));
+            client.link.setAttachment(new TransferredLogin(new UnsafeBuffer(frame), client.isSecretRetired));
             if (client.link.transferTo(target.network(), target.listener())) {
                 detachClient(client);
                 return;

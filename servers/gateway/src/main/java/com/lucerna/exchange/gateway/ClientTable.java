@@ -122,12 +122,19 @@ final class ClientTable {
 
     /**
      * Returns whether the connection may get private data. Otherwise its key may have been revoked while the shard had no
-     * leader, and this starts its revalidation.
+     * leader, now or earlier, and this starts its revalidation.
      */
     boolean checkSessionConfirmed(ClientConnection client) {
-        if (client.state == ClientConnection.State.OBSERVING
-                || client.confirmedLeaderChangeCount == leaderChangeCount) {
+        if (client.state == ClientConnection.State.OBSERVING) {
             return true;
+        }
+        if (client.confirmedLeaderChangeCount == leaderChangeCount) {
+            if (cluster.findLeader() != null) {
+                return true;
+            }
+            // The same leader may return, with the notice of a revocation still on its way.
+            client.confirmedLeaderChangeCount = leaderChangeCount - 1;
+            client.validatedLeaderChangeCount = leaderChangeCount - 1;
         }
         if (client.isLoggedIn()) {
             startRevalidation(client);
@@ -256,6 +263,10 @@ final class ClientTable {
             return;
         }
 
+        if (client.isSecretRetired.getAsBoolean()) {
+            close(client, CloseReason.KEY_REVOKED, "the master secret of the API secret was retired");
+            return;
+        }
         boolean isLoginDue = nowNs - nextLoginNs >= 0 && client.isLoggedIn();
         if (isLoginDue && !isDraining && client.validatedLeaderChangeCount != leaderChangeCount) {
             nextLoginNs += LOGIN_SPACING_NS;

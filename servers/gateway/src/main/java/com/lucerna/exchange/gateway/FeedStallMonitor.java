@@ -32,7 +32,8 @@ final class FeedStallMonitor {
         }
         nextCheckNs = nowNs + CHECK_INTERVAL_NS;
         if (feeds.getOperatorFeeds().getStallDurationNs() >= NOTICE_DELAY_NS
-                || feeds.getPublicFeeds().getStallDurationNs() >= NOTICE_DELAY_NS) {
+                || feeds.getPublicFeeds().getStallDurationNs() >= NOTICE_DELAY_NS
+                || parts.cluster().getLeaderSilenceNs() >= NOTICE_DELAY_NS) {
             parts.clients().copyConnections().forEach(client -> checkConnection(client, nowNs));
         }
     }
@@ -54,8 +55,9 @@ final class FeedStallMonitor {
         }
     }
 
-    private static long computeStallDurationNs(ClientConnection client) {
-        long durationNs = 0;
+    private long computeStallDurationNs(ClientConnection client) {
+        boolean hasHeldEvents = client.privateFeedSink != null && client.privateFeedSink.getHeldBytes() > 0;
+        long durationNs = hasHeldEvents ? parts.cluster().getLeaderSilenceNs() : 0;
         if (client.subscriptions != null) {
             for (SubscriptionService.Entry entry : client.subscriptions.values()) {
                 if (entry.subscription().isActive()) {

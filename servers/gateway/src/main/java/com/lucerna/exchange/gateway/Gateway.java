@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
+import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.gateway.cluster.ClusterDirectory;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -27,7 +27,7 @@ public final class Gateway {
 
     private final int gatewayIndex;
     private final InetSocketAddress clientAddress;
-    private final List<byte[]> masterSecrets;
+    private final AcceptedSecrets masterSecrets;
     private final GatewaySettings settings;
     private final ClusterDirectory directory;
     private final WatermarkStore watermarkStore;
@@ -54,7 +54,7 @@ public final class Gateway {
             Metrics metrics) {
         this.gatewayIndex = gatewayIndex;
         this.clientAddress = clientAddress;
-        this.masterSecrets = List.copyOf(masterSecrets);
+        this.masterSecrets = new AcceptedSecrets(masterSecrets);
         this.settings = settings;
         this.directory = directory;
         this.watermarkStore = watermarkStore;
@@ -131,8 +131,12 @@ public final class Gateway {
         return metrics;
     }
 
-    Stream<ApiKey> deriveKeys(int keyId) {
-        return masterSecrets.stream().map(secret -> ApiKey.derive(secret, keyId));
+    public AcceptedSecrets getMasterSecrets() {
+        return masterSecrets;
+    }
+
+    ApiKey deriveObserverKey() {
+        return ApiKey.derive(masterSecrets.getSecretsSinceStart().getFirst(), Limits.OBSERVER_KEY_ID);
     }
 
     /** Returns the account's budget, which all its sessions on this gateway share and a reconnect does not refill. */

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Holds a connection's private feeds back, in order, from a leader change until the new leader has accepted its key. */
+/** Holds a connection's private feeds back, in order, from the loss or change of the leader until a leader has accepted its key. */
 final class PrivateFeedSink implements FeedSink {
     private static final int HELD_ENTRY_BYTES = 64;
 

@@ -4,6 +4,8 @@ import static com.lucerna.exchange.protocol.Messages.wrapDecoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.lucerna.exchange.config.AcceptedSecrets;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
@@ -167,9 +169,18 @@ final class SessionService {
         login.getProof(proof, 0, proof.length);
         byte[] challenge = requireNonNull(client.challenge);
         int messageOffset = login.offset() - Messages.HEADER_BYTES;
-        return gateway.deriveKeys(login.keyId())
-                .anyMatch(key ->
-                        MessageDigest.isEqual(proof, key.computeLoginProof(challenge, login.buffer(), messageOffset)));
+        AcceptedSecrets secrets = gateway.getMasterSecrets();
+        // An extension checks its callers' keys itself, and its own sessions must outlast a rotation.
+        boolean isExtension = client.link.isInProcess();
+        for (byte[] secret : isExtension ? secrets.getSecretsSinceStart() : secrets.getSecrets()) {
+            byte[] expected =
+                    ApiKey.derive(secret, login.keyId()).computeLoginProof(challenge, login.buffer(), messageOffset);
+            if (MessageDigest.isEqual(proof, expected)) {
+                client.isSecretRetired = () -> !isExtension && !secrets.isAccepted(secret);
+                return true;
+            }
+        }
+        return false;
     }
 
     void rejectLogin(ClientConnection client, LoginStatus status, long connectionNumber) {

@@ -9,7 +9,6 @@ import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.gateway.feed.OperatorSelector;
 import com.lucerna.exchange.gateway.feed.RelayNetwork;
 import com.lucerna.exchange.gateway.feed.RelaySelector;
-import com.lucerna.exchange.protocol.Limits;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +35,7 @@ final class ShardFeeds {
         var relayContext = new OperatorLink.Context(
                 context.shardId(),
                 context.historyId(),
-                new RelayNetwork(
-                        context.network(),
-                        gateway.deriveKeys(Limits.OBSERVER_KEY_ID).findFirst().orElseThrow()),
+                new RelayNetwork(context.network(), gateway::deriveObserverKey),
                 context.clock());
         nextPublishNs = context.clock().nanoTime();
         var dispatcher = new ReplyDispatcher(listener);

@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageVersions;
 import com.lucerna.exchange.protocol.sbe.AccountQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.CutOffDecoder;
 import com.lucerna.exchange.protocol.sbe.FeedKind;
 import com.lucerna.exchange.protocol.sbe.LoginEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
@@ -286,9 +287,6 @@ class SessionTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "clients-11-events-without-leader",
-            message = "events while no leader can report a revocation")
     void holdsAccountEventsWhileNoLeaderIsReachable() {
         fixture.accountId = TestFeedPort.MARKET_ID;
         fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
@@ -307,6 +305,53 @@ class SessionTest {
         assertThat(client.takeReceived())
                 .as("events while no leader can report a revocation")
                 .doesNotContain("event 1");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        ACCEPTED    | event 1
+        UNKNOWN_KEY | closing KEY_REVOKED
+        """)
+    void reportsHeldAccountEventsAsAStallUntilTheSameLeaderHasCheckedTheKey(LoginStatus status, String expectedFrame) {
+        fixture.accountId = TestFeedPort.MARKET_ID;
+        fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
+        TestClient client = fixture.logIn(1, 0);
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        fixture.leader.isFrozen = true;
+        fixture.advance(400);
+        fixture.publishThrough(1);
+        for (int step = 0; step < 22; step++) {
+            fixture.getFeedOperator().position++;
+            fixture.advance(100);
+        }
+        assertThat(client.takeReceived()).containsOnly("ACCOUNT ACTIVE 1", "template " + CutOffDecoder.TEMPLATE_ID);
+
+        fixture.leader.isFrozen = false;
+        fixture.advance(100);
+        assertThat(client.takeReceived()).isEmpty();
+        assertThat(fixture.leader.takeReceived()).containsExactly("login");
+        answerLogin(status, 1);
+        assertThat(client.takeReceived()).containsExactly(expectedFrame);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "record-03-unanswered-login-takes-session", message = "the earlier connection")
+    void loginWithoutAReplyLeavesTheEarlierConnectionOpen() {
+        TestClient earlier = fixture.logIn(1, 0);
+        TestClient client = sendLoginIntoPartition();
+        assertThat(client.takeReceived()).containsExactly("closing SESSION_LOST");
+
+        healPartition();
+        fixture.leader.takeReceived();
+        answerLogin(LoginStatus.STALE_CONNECTION, 1);
+        fixture.leader.answerQueries();
+        fixture.runUntilIdle();
+        fixture.leader.takeReceived();
+        fixture.acceptLogin(client, 1, 0);
+
+        assertThat(earlier.takeReceived())
+                .as("frames of the earlier connection")
+                .doesNotContain("closing SUPERSEDED");
     }
 
     @Test

@@ -50,6 +50,7 @@ public final class RegistryServer implements AutoCloseable {
                             (channel, source) -> channel.pipeline()
                                     .addLast(
                                             tls.newHandler(channel.alloc()),
+                                            new RevocationHandler(tls),
                                             new HttpServerCodec(),
                                             new HttpServerKeepAliveHandler(),
                                             new HttpServerExpectContinueHandler(),
@@ -70,11 +71,12 @@ public final class RegistryServer implements AutoCloseable {
 
     static SslContext createTlsContext(Path certificateFile, Path keyFile, AuthorityTrustManager trustManager) {
         try {
-            return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+            SslContext tls = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                     .sslProvider(SslProvider.OPENSSL)
                     .trustManager(trustManager)
                     .clientAuth(ClientAuth.OPTIONAL)
                     .build();
+            return RevocationHandler.attachRevocations(tls, trustManager.getRevocations());
         } catch (SSLException | IllegalArgumentException e) {
             throw new UserInputException("cannot load the registry's TLS key: " + e.getMessage(), e);
         }

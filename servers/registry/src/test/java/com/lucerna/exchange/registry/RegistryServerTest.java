@@ -89,6 +89,22 @@ class RegistryServerTest {
     }
 
     @Test
+    void closesTheConnectionOfARevokedCertificate() throws Exception {
+        InetSocketAddress address = startServer(Role.REGISTRY, "127.0.0.1").getAddress();
+        try (var socket =
+                createOperatorContext().getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            // Shorter than the timeout after which the server closes any idle connection.
+            socket.setSoTimeout(45_000);
+            socket.getOutputStream().write("GET /v1/status HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+            revokeCertificate(Role.OPERATOR);
+
+            assertThat(socket.getInputStream().readAllBytes()).asString().startsWith("TTP/1.1 200");
+        }
+    }
+
+    @Test
     void registersACheckpointInWhichEveryAccountHasWithdrawn() {
         HttpRegistry client = createOperatorClient(startServer(Role.REGISTRY, "127.0.0.1"));
         registerLargestCheckpoint(client);

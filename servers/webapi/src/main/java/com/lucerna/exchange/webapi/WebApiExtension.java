@@ -4,10 +4,10 @@ import com.lucerna.exchange.affinity.CpuRequest;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.ExchangeHistory;
-import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.gateway.GatewaySettings;
@@ -54,19 +54,23 @@ public final class WebApiExtension implements GatewayExtension {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The next period repeats a failed refresh.
     public void start(
-            Deployment deployment, int gatewayIndex, Metrics metrics, Function<Runnable, Network> networkFactory) {
+            Deployment deployment,
+            int gatewayIndex,
+            Metrics metrics,
+            AcceptedSecrets masterSecrets,
+            Function<Runnable, Network> networkFactory) {
         WebSettings settings = deployment.loadSettings("web", WebSettings.class, WebSettings.DEFAULTS);
         if (!settings.enabled()) {
             return;
         }
         var gateway = deployment.exchange().getGateway(gatewayIndex);
-        List<byte[]> masterSecrets = MasterSecrets.readSecrets(deployment, Deployment.getGatewayName(gatewayIndex));
+        byte[] newestSecret = masterSecrets.getSecretsSinceStart().getFirst();
         Function<ApiKey, SessionOptions> optionsFactory =
                 key -> SessionOptions.createDefault(List.of(gateway.resolveAddress()), key)
                         // Each gateway has a slot of its own, so that one key can use several gateways at once.
                         .withSlot(Limits.FIRST_WEB_SLOT + gatewayIndex);
         SessionOptions observerOptions = SessionOptions.createDefault(
-                List.of(MARKET_DATA_ADDRESS), ApiKey.derive(masterSecrets.getFirst(), Limits.OBSERVER_KEY_ID));
+                List.of(MARKET_DATA_ADDRESS), ApiKey.derive(newestSecret, Limits.OBSERVER_KEY_ID));
         EpochClock clock = SystemEpochClock.INSTANCE;
         EventLoopGroup connectionLoops =
                 addLoops(EventLoops.createPollingLoops("web", settings.threadCount(), CpuRequest::forAuxiliaryServer));
@@ -108,7 +112,7 @@ public final class WebApiExtension implements GatewayExtension {
             WebWarmUp.sendCalls(
                     server.getAddress(),
                     AuthorityTrustManager.load(deployment.getAuthorityCertificateFile()),
-                    ApiKey.derive(masterSecrets.getFirst(), UNISSUED_KEY_ID),
+                    ApiKey.derive(newestSecret, UNISSUED_KEY_ID),
                     WARM_UP_TIMEOUT_MS);
         }
         var exchangeMetrics = new ExchangeMetrics(metrics);

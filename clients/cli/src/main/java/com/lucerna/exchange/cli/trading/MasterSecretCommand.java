@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "master-secret",
         description = {
-            "Replace the secret that all API keys derive from. Restart the gateways after each step.",
+            "Replace the secret that all API keys derive from. Running gateways apply each step.",
             "rotate: give every key a new secret, and accept the one from before the rotation too.",
             "retire: stop accepting the previous one."
         })
@@ -40,6 +40,7 @@ final class MasterSecretCommand implements Runnable {
                         ? "deleted the previous secret"
                         : "there is no previous secret";
         };
-        System.out.println(outcome + "; each gateway reads its directory under keys/ at its next start");
+        System.out.println(
+                outcome + "; each gateway applies that within a second of the change to its directory under keys/");
     }
 }

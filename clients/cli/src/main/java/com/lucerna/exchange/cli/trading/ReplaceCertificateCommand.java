@@ -41,6 +41,6 @@ final class ReplaceCertificateCommand implements Runnable {
         SecretFiles.replacePublicFile(deployment.getCertificateFile(nodeName), replacement.certificate());
         PinnedKeys.fromDeployment(deployment).updatePin(PemCertificate.parseCertificate(replacement.certificate()));
         System.out.println("replaced the certificate of " + nodeName
-                + "; restart that node, then all other servers: each reads ca.pem at its start");
+                + "; restart that node now, because the other servers refuse its old certificate from here on");
     }
 }

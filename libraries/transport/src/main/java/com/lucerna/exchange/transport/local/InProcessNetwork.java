@@ -256,6 +256,11 @@ public final class InProcessNetwork implements Network {
         }
 
         @Override
+        public boolean isInProcess() {
+            return true;
+        }
+
+        @Override
         public void setAttachment(@Nullable Object newAttachment) {
             attachment = newAttachment;
         }

@@ -44,6 +44,7 @@ final class GatewayServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
     private static final long DIRECTORY_INTERVAL_MS = 200;
     private static final long WATERMARK_INTERVAL_MS = 1_000;
+    private static final long SECRETS_INTERVAL_MS = 50;
     private static final long DRAIN_POLL_INTERVAL_MS = 5;
 
     private final int gatewayIndex;
@@ -91,6 +92,10 @@ final class GatewayServer implements AutoCloseable {
         var metrics = new Metrics();
         var gateway = new Gateway(
                 gatewayIndex, config.resolveAddress(), masterSecrets, settings, directory, watermarkStore, metrics);
+        startPeriodicTask(
+                "gateway-secrets",
+                () -> gateway.getMasterSecrets().refreshSecrets(deployment, nodeName),
+                SECRETS_INTERVAL_MS);
         gateway.setHistory(ExchangeHistory.loadHistory(deployment));
         gateway.setArchives(deployment.listArchiveIds().stream()
                 .map(id -> deployment.loadArchive(id).resolveAddress())
@@ -99,7 +104,8 @@ final class GatewayServer implements AutoCloseable {
 
         startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
-            extension.start(deployment, gatewayIndex, metrics, this::createExtensionNetwork);
+            extension.start(
+                    deployment, gatewayIndex, metrics, gateway.getMasterSecrets(), this::createExtensionNetwork);
             extensions.add(extension);
         }
         // Last, so that a rolling restart moves on only when the extensions serve too.

@@ -24,6 +24,7 @@ import com.lucerna.exchange.protocol.sbe.SubscriptionStatus;
 import com.lucerna.exchange.transport.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -46,13 +47,15 @@ public final class FeedRelay {
     /** One link from a downstream shard. */
     private final class Downstream {
         final Link link;
+        final BooleanSupplier isSecretRetired;
         /** By market id; the fills have the key 0. */
         final Int2ObjectHashMap<StreamSink> sinksByKey = new Int2ObjectHashMap<>();
 
         final MutableDirectBuffer records = new ExpandableArrayBuffer();
         int recordsLength;
 
-        Downstream(Link link) {
+        Downstream(Link link, BooleanSupplier isSecretRetired) {
+            this.isSecretRetired = isSecretRetired;
             this.link = link;
         }
 
@@ -178,7 +181,7 @@ public final class FeedRelay {
         }
     }
 
-    /** Sends the fills, the replies and the status that are due, and closes a link that does not read. */
+    /** Sends the fills, the replies and the status that are due, and closes a link that does not read or whose secret is retired. */
     public void pollTimers(long nowNs, boolean isDraining) {
         boolean isStatusDue = nowNs - nextStatusNs >= 0;
         if (isStatusDue) {
@@ -195,7 +198,8 @@ public final class FeedRelay {
                         .role(feeds.isWorking(nowNs) && !isDraining ? OperatorRole.FOLLOWER : OperatorRole.RECOVERING));
             }
             downstream.link.flush();
-            if (downstream.link.getQueuedBytes() > MAX_QUEUE_BYTES) {
+            if (downstream.link.getQueuedBytes() > MAX_QUEUE_BYTES
+                    || (isStatusDue && downstream.isSecretRetired.getAsBoolean())) {
                 downstream.link.close();
             }
         }
@@ -214,8 +218,8 @@ public final class FeedRelay {
     }
 
     /** Starts to serve an authenticated link, whose frames and close the caller passes on. */
-    public void addLink(Link link) {
-        var downstream = new Downstream(link);
+    public void addLink(Link link, BooleanSupplier isSecretRetired) {
+        var downstream = new Downstream(link, isSecretRetired);
         link.setAttachment(downstream);
         downstreams.add(downstream);
     }

@@ -12,13 +12,14 @@ import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.Network;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /**
  * Connects to the relay behind another gateway's client port, by a login with the observer key and {@link #RELAY_SLOT}.
  * The link then carries the protocol of a feed port, and is reported as open with the relay's first status.
  */
-public record RelayNetwork(Network sockets, ApiKey observerKey) implements Network {
+public record RelayNetwork(Network sockets, Supplier<ApiKey> observerKeySupplier) implements Network {
     public static final int RELAY_SLOT = 0xFFFE;
 
     @Override
@@ -44,6 +45,7 @@ public record RelayNetwork(Network sockets, ApiKey observerKey) implements Netwo
     private void sendLogin(Link link, HelloDecoder hello) {
         byte[] challenge = new byte[HelloDecoder.challengeLength()];
         hello.getChallenge(challenge, 0, challenge.length);
+        ApiKey observerKey = observerKeySupplier.get();
         var writer = new MessageWriter();
         LoginEncoder login = writer.begin(new LoginEncoder())
                 .keyId(observerKey.keyId())

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.access;
 
+import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Hmac;
 import com.lucerna.exchange.protocol.Limits;
@@ -22,23 +23,26 @@ final class Authenticator {
 
     private static final long MAX_CLOCK_LEAD_MS = 1_000;
 
-    private final List<byte[]> masterSecrets;
+    private final AcceptedSecrets masterSecrets;
     private final EpochClock clock;
     private @Nullable Credentials lastCredentials;
 
-    private record Credentials(String webKey, ApiKey key, Hmac hmac) {}
+    private record Credentials(String webKey, ApiKey key, Hmac hmac, List<byte[]> checkedSecrets) {}
 
-    Authenticator(List<byte[]> masterSecrets, EpochClock clock) {
+    Authenticator(AcceptedSecrets masterSecrets, EpochClock clock) {
         this.masterSecrets = masterSecrets;
         this.clock = clock;
     }
 
     /** Checks the web key, and if {@code isSigned} the signature and timestamp. */
     ApiKey authenticateCall(ApiCall call, boolean isSigned) {
-        if (lastCredentials == null || !isEqual(lastCredentials.webKey(), call.webKey())) {
+        List<byte[]> secrets = masterSecrets.getSecrets();
+        if (lastCredentials == null
+                || !lastCredentials.checkedSecrets().equals(secrets)
+                || !isEqual(lastCredentials.webKey(), call.webKey())) {
             ApiKey key = findKey(call.webKey(), ApiKey::computeWebKey)
                     .orElseThrow(() -> new ApiException(ApiException.BAD_API_KEY, "Invalid API-key."));
-            lastCredentials = new Credentials(call.webKey(), key, key.createHmac());
+            lastCredentials = new Credentials(call.webKey(), key, key.createHmac(), secrets);
         }
         if (isSigned) {
             checkSignature(call, lastCredentials.hmac());
@@ -56,7 +60,7 @@ final class Authenticator {
 
     private Optional<ApiKey> findKey(String token, Function<ApiKey, String> tokenFunction) {
         int keyId = ApiKey.parseKeyId(token);
-        return masterSecrets.stream()
+        return masterSecrets.getSecrets().stream()
                 .filter(_ -> keyId != Limits.OBSERVER_KEY_ID)
                 .map(secret -> ApiKey.derive(secret, keyId))
                 .filter(key -> isEqual(tokenFunction.apply(key), token))

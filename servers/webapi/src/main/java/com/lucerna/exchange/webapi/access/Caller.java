@@ -1,5 +1,6 @@
 package com.lucerna.exchange.webapi.access;
 
+import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.call.ApiCall;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.concurrent.EpochClock;
 
@@ -24,6 +26,7 @@ public final class Caller {
     private static final int MAX_ANONYMOUS_QUEUED_BYTES = 1 << 20;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final long READ_PAUSE_MS = 500;
+    private static final long SECRET_CHECK_PERIOD_MS = 500;
 
     private final Policy policy;
     private final Channel channel;
@@ -36,7 +39,7 @@ public final class Caller {
 
     /** What all connections of a gateway share. */
     public record Policy(
-            List<byte[]> masterSecrets,
+            AcceptedSecrets masterSecrets,
             long historyId,
             EpochClock clock,
             SourceQuota<Channel> connections,
@@ -79,6 +82,30 @@ public final class Caller {
     /** Checks that the token is authentic. It may have expired, so the connection does not count under its key yet. */
     public ListenKey authenticateListener(String token) {
         return authenticator.authenticateListener(token, getHistoryId());
+    }
+
+    /** Runs {@code action} if the master secret of the listen key {@code token} is retired while {@code isInUse} holds. */
+    public void watchListenKey(String token, BooleanSupplier isInUse, Runnable action) {
+        checkListenKey(token, List.of(), isInUse, action);
+    }
+
+    private void checkListenKey(String token, List<byte[]> checkedSecrets, BooleanSupplier isInUse, Runnable action) {
+        if (!isInUse.getAsBoolean()) {
+            return;
+        }
+        List<byte[]> secrets = policy.masterSecrets().getSecrets();
+        try {
+            if (secrets.isEmpty() || !secrets.equals(checkedSecrets)) {
+                authenticateListener(token);
+            }
+            channel.eventLoop()
+                    .schedule(
+                            () -> checkListenKey(token, secrets, isInUse, action),
+                            SECRET_CHECK_PERIOD_MS,
+                            TimeUnit.MILLISECONDS);
+        } catch (ApiException _) {
+            action.run();
+        }
     }
 
     public ApiKey attachKey(ApiKey key) {

@@ -106,7 +106,14 @@ final class ConnectionStreams {
                                     userStream.getSubscribers().addSubscriber(stream);
                                 }))))
                 .thenRunAsync(
-                        () -> caller.attachKey(key.apiKey()), output.channel().eventLoop());
+                        () -> {
+                            caller.attachKey(key.apiKey());
+                            caller.watchListenKey(
+                                    listenKey,
+                                    stream::isActive,
+                                    () -> stream.close("the master secret of the listen key was retired"));
+                        },
+                        output.channel().eventLoop());
     }
 
     void removeStreams(List<String> names) {

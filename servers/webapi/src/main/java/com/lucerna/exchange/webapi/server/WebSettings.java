@@ -1,10 +1,10 @@
 package com.lucerna.exchange.webapi.server;
 
+import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.ConfigChecks;
 import com.lucerna.exchange.transport.fairness.SourceQuota;
 import com.lucerna.exchange.webapi.access.AnonymousCallLimiter;
 import com.lucerna.exchange.webapi.access.Caller;
-import java.util.List;
 import org.agrona.concurrent.EpochClock;
 
 /**
@@ -38,7 +38,7 @@ public record WebSettings(
         ConfigChecks.checkRange("anonymous_calls_per_second", anonymousCallsPerSecond, 100, 1 << 20);
     }
 
-    public Caller.Policy createPolicy(List<byte[]> masterSecrets, long historyId, EpochClock clock) {
+    public Caller.Policy createPolicy(AcceptedSecrets masterSecrets, long historyId, EpochClock clock) {
         return new Caller.Policy(
                 masterSecrets,
                 historyId,

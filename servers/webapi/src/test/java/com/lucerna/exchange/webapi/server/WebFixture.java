@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
+import com.lucerna.exchange.config.AcceptedSecrets;
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
@@ -113,7 +114,7 @@ final class WebFixture implements AutoCloseable {
                                     new ByteArrayInputStream(
                                             identity.privateKey().getBytes(US_ASCII)))
                             .build(),
-                    settings.createPolicy(List.of(MASTER_SECRET), /* historyId= */ 0, clock),
+                    settings.createPolicy(new AcceptedSecrets(List.of(MASTER_SECRET)), /* historyId= */ 0, clock),
                     new WebApi(publicData, accounts, new ExchangeInfo("USDT", 50, 1_000), clock));
         } catch (IOException exception) {
             throw new IllegalStateException(exception);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.system.settlement.CommandRun;
@@ -15,6 +14,8 @@ import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.TlsCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,10 +25,12 @@ final class CertificateRevocationTest {
     private static final class LinkState implements LinkListener {
         boolean hasOpened;
         boolean hasClosed;
+        int openCount;
 
         @Override
         public void onOpen(Link link) {
             hasOpened = true;
+            openCount++;
         }
 
         @Override
@@ -43,7 +46,6 @@ final class CertificateRevocationTest {
     Path directory;
 
     @Test
-    @ExpectedFailure(bug = "kb26-revoked-certificate", message = "created before the revocation accepts")
     void runningOperatorRefusesARevokedCertificate() {
         try (var exchange = new TestExchange(directory.resolve("exchange"), 2_000)) {
             Deployment deployment = exchange.getDeployment();
@@ -67,17 +69,52 @@ final class CertificateRevocationTest {
         }
     }
 
+    @Test
+    void revocationClosesOpenLinksAndNoOthers() {
+        try (var exchange = new TestExchange(directory.resolve("exchange"), 2_000)) {
+            Deployment deployment = exchange.getDeployment();
+            String operatorName = Node.listOperators(deployment, 1).getFirst().getName();
+            OperatorConfig operator = deployment.loadCluster(1).getOperator(0);
+            var address = new InetSocketAddress(operator.host(), operator.orderPort());
+            var revokedLink = new LinkState();
+            var validLink = new LinkState();
+            try (var server = new EpollNetwork(TlsCredentials.load(deployment, operatorName));
+                    var revoked = new EpollNetwork(TlsCredentials.load(deployment, Deployment.getGatewayName(0)));
+                    var valid = new EpollNetwork(TlsCredentials.load(deployment, Deployment.ADMINISTRATOR_NAME))) {
+                List<EpollNetwork> networks = List.of(server, revoked, valid);
+                var serverLinks = new LinkState();
+                server.listen(address, LinkKind.INTERNAL, serverLinks);
+                revoked.connect(address, LinkKind.INTERNAL, revokedLink);
+                valid.connect(address, LinkKind.INTERNAL, validLink);
+                pollUntil("both links are open", networks, () -> serverLinks.openCount == 2);
+
+                CommandRun.runCommand(
+                                deployment.directory(), "admin", "replace-certificate", Deployment.getGatewayName(0))
+                        .expectSuccess();
+
+                pollUntil("the link of the revoked certificate has closed", networks, () -> revokedLink.hasClosed);
+                assertThat(validLink.hasClosed).isFalse();
+            }
+        }
+    }
+
+    private static void pollUntil(String description, List<EpollNetwork> networks, BooleanSupplier condition) {
+        Waits.waitUntil(description, TestExchange.TIMEOUT, () -> {
+            networks.forEach(EpollNetwork::poll);
+            return condition.getAsBoolean();
+        });
+    }
+
     private static boolean isAccepted(TlsCredentials credentials, EpollNetwork server, InetSocketAddress address) {
         var serverLink = new LinkState();
         var clientLink = new LinkState();
         server.listen(address, LinkKind.INTERNAL, serverLink);
         try (var client = new EpollNetwork(credentials)) {
             client.connect(address, LinkKind.INTERNAL, clientLink);
-            Waits.waitUntil("the handshake has ended", TestExchange.TIMEOUT, () -> {
-                server.poll();
-                client.poll();
-                return serverLink.hasOpened || clientLink.hasClosed;
-            });
+            pollUntil(
+                    "the handshake has ended",
+                    List.of(server, client),
+                    () -> serverLink.hasOpened || clientLink.hasClosed);
         }
         return serverLink.hasOpened;
     }

@@ -13,13 +13,16 @@ import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.Node;
+import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.transport.LinkKind;
 import com.lucerna.exchange.transport.TlsCredentials;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The runbooks for keys and upgrades. */
@@ -60,33 +63,56 @@ final class KeyRunbookTest extends RunbookFixture {
 
     @Test
     void rotationAcceptsBothSecretsAndThenOnlyTheNewOne() throws Exception {
-        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+        try (ExchangeClient trader = exchange.start().connectNewTrader();
+                var webClient = new WebClient(exchange.getDeployment(), "127.0.0.1")) {
             int keyId = trader.getAccount().accountId();
             ApiKey oldKey = DeploymentClients.deriveApiKey(exchange.getDeployment(), keyId);
-
+            assertThat(listWebStatuses(webClient, oldKey)).containsExactly(200);
             String output = runbooks.setVariable("KEY", keyId).runBlock("Master secret rotation", 0);
-
             ApiKey newKey = DeploymentClients.deriveApiKey(exchange.getDeployment(), keyId);
+            waitUntilAllGatewaysAnswer(newKey, /* isAccepted= */ true);
             assertThat(output).contains(newKey.secret()).doesNotContain(oldKey.secret());
             assertThat(trader.placeOrder(createOrder(Side.BUY)).code()).isEqualTo(ResultCode.OK);
             assertThat(readOpenOrders(oldKey)).hasSize(1).isEqualTo(readOpenOrders(newKey));
-            assertThat(listWebStatuses(oldKey, newKey)).containsExactly(200, 200);
+            assertThat(listWebStatuses(webClient, newKey, oldKey)).containsExactly(200, 200);
+            WebClient.Stream oldStream = webClient.openStream("/ws/" + oldKey.computeListenKey(0));
+            WebClient.Stream newStream = webClient.openStream("/ws/" + newKey.computeListenKey(0));
 
             runbooks.runBlock("Master secret rotation", 1);
-
+            waitUntilAllGatewaysAnswer(oldKey, /* isAccepted= */ false);
             assertThat(readOpenOrders(newKey)).hasSize(1);
             assertThatThrownBy(() -> readOpenOrders(oldKey)).hasMessageContaining("BAD_PROOF");
-            assertThat(listWebStatuses(oldKey, newKey)).containsExactly(401, 200);
+            assertThat(listWebStatuses(webClient, oldKey, newKey)).containsExactly(401, 200);
+            assertThat(oldStream.closeReason)
+                    .succeedsWithin(TestExchange.TIMEOUT)
+                    .asString()
+                    .contains("retired");
+            Waits.waitUntil(
+                    "the session of the retired secret has ended",
+                    TestExchange.TIMEOUT,
+                    () -> trader.call(async ->
+                            CompletableFuture.completedFuture(async.getSession().isClosed())));
             assertThatThrownBy(trader::getAccount).isInstanceOf(ExchangeException.Refused.class);
+            assertThat(newStream.closeReason).isNotDone();
+            assertThat(webClient.getPublic("/fapi/v1/depth?symbol=TEST-USD").statusCode())
+                    .isEqualTo(200);
         }
     }
 
-    private List<Integer> listWebStatuses(ApiKey oldKey, ApiKey newKey) throws Exception {
-        try (var client = new WebClient(exchange.getDeployment(), "127.0.0.1")) {
-            return List.of(
-                    client.getSigned("/fapi/v3/account", oldKey).statusCode(),
-                    client.getSigned("/fapi/v3/account", newKey).statusCode());
+    private void waitUntilAllGatewaysAnswer(ApiKey key, boolean isAccepted) {
+        Waits.waitUntil(
+                "every gateway answers the login with isAccepted=" + isAccepted,
+                TestExchange.TIMEOUT,
+                () -> DeploymentClients.listGateways(exchange.getDeployment(), 0).stream()
+                        .allMatch(gateway -> exchange.acceptsLogin(gateway, key) == isAccepted));
+    }
+
+    private static List<Integer> listWebStatuses(WebClient client, ApiKey... keys) throws Exception {
+        List<Integer> statuses = new ArrayList<>();
+        for (ApiKey key : keys) {
+            statuses.add(client.getSigned("/fapi/v3/account", key).statusCode());
         }
+        return statuses;
     }
 
     private List<OrderState> readOpenOrders(ApiKey key) {

@@ -110,13 +110,17 @@ final class StatementSecretBackupTest {
 
     @Test
     @Order(2)
-    @ExpectedFailure(bug = "kb26-retired-secret", message = "refusal of the retired secret")
     void runningGatewayRefusesARetiredMasterSecret() {
         var oldOptions = SessionOptions.createDefault(
                 DeploymentClients.listGateways(exchange.getDeployment(), 0),
                 DeploymentClients.deriveApiKey(exchange.getDeployment(), accountId));
         runCommand("admin", "master-secret", "rotate").expectSuccess();
         runCommand("admin", "master-secret", "retire").expectSuccess();
+        Waits.waitUntil(
+                "every gateway refuses the retired secret",
+                TestExchange.TIMEOUT,
+                () -> oldOptions.gateways().stream()
+                        .noneMatch(gateway -> exchange.acceptsLogin(gateway, oldOptions.apiKey())));
 
         Throwable refusal =
                 catchThrowable(() -> exchange.connectClient(oldOptions).close());

@@ -6,6 +6,7 @@ import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.Commands;
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.client.SessionOptions;
@@ -15,11 +16,13 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -156,5 +159,17 @@ public final class TestExchange implements AutoCloseable {
                 /* maxBasisPpm= */ 0,
                 /* minSourceCount= */ 1,
                 List.of(new MarketParameters.MarginTier(0, 100_000)));
+    }
+
+    /** Returns false if {@code gateway} answers a login with {@code BAD_PROOF}. The login takes slot 2 of the key. */
+    public boolean acceptsLogin(InetSocketAddress gateway, ApiKey key) {
+        try {
+            connectClient(SessionOptions.createDefault(List.of(gateway), key).withSlot(2))
+                    .close();
+            return true;
+        } catch (ExchangeException.SessionFailed failure) {
+            assertThat(failure).hasMessageContaining("BAD_PROOF");
+            return false;
+        }
     }
 }
