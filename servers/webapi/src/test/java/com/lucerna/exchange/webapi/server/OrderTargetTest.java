@@ -23,6 +23,10 @@ class OrderTargetTest {
 
     @Test
     void checksTheMarketOfAnyOrderForAKeyThatMayNotRead() throws Exception {
+        assertCancelWithoutReadScopeChecksMarket();
+    }
+
+    private void assertCancelWithoutReadScopeChecksMarket() throws Exception {
         fixture.shard.hasReadScope = false;
         orders.addOrder(1, "elsewhere", 5, 0);
 
@@ -46,7 +50,7 @@ class OrderTargetTest {
     @ExpectedFailure(bug = "kb07-cancel-symbol", message = "the order of another market")
     void checksTheMarketForAKeyThatMayNotReadUnderRulesVersion3() throws Exception {
         orders.rulesVersion = 3;
-        checksTheMarketOfAnyOrderForAKeyThatMayNotRead();
+        assertCancelWithoutReadScopeChecksMarket();
     }
 
     @ParameterizedTest(name = "rulesVersion={0}")

@@ -38,9 +38,13 @@ class PipelinedTargetTest {
 
     @Test
     void refusesNoCallAfterPipelinedAmends() throws IOException {
-        assertNoCallIsRefused(clientOrderId -> Stream.of(
+        assertNoCallIsRefused(this::signOrderAndAmend);
+    }
+
+    private Stream<String> signOrderAndAmend(String clientOrderId) {
+        return Stream.of(
                 fixture.signRequest("POST", "v1/order", ORDER + clientOrderId),
-                fixture.signRequest("PUT", "v1/order", AMEND + clientOrderId)));
+                fixture.signRequest("PUT", "v1/order", AMEND + clientOrderId));
     }
 
     @Test
@@ -49,7 +53,7 @@ class PipelinedTargetTest {
         fixture.shard.orders.rulesVersion = 3;
         connection.call(fixture.signRequest("PUT", "v1/order", AMEND + "first"));
 
-        refusesNoCallAfterPipelinedAmends();
+        assertNoCallIsRefused(this::signOrderAndAmend);
     }
 
     @Test
