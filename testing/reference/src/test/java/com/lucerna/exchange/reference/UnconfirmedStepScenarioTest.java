@@ -3,11 +3,14 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.TimeInForce;
+import com.lucerna.exchange.protocol.sbe.TriggerKind;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.Inputs;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,7 +118,6 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb09", message = "after the step is undone")
     void suspendedStopOrderOutlivesItsTrigger() {
         executeTrade(A, B, 1, 100);
         placeOrder(C, Side.BUY, 1, 98);
@@ -125,6 +127,89 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
         reportPrice(1, 98);
         undoStep();
         assertThat(getPositionLots(A)).as("lots after the step is undone").isZero();
+    }
+
+    @Test
+    void withheldStopOrdersHoldBackNoOtherTrigger() {
+        executeTrade(A, B, 1, 100);
+        executeTrade(C, B, 1, 100);
+        placeOrder(B, Side.BUY, 2, 98);
+        for (int index = 0; index < 40; index++) {
+            placeOrder(A, Side.SELL, 1, 98, order -> {
+                order.isReduceOnly = true;
+                order.timeInForce = TimeInForce.GTD;
+                order.expireTimeMs = driver.getTimeMs() + 60_000;
+                order.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+                order.triggerPriceTicks = convertToTicks(99.5);
+            });
+        }
+        placeSellStop(C, 1, 99);
+        startStep(HOUR_MS);
+        reportPrice(1, 98);
+        assertThat(List.of(getPositionLots(A), getPositionLots(C))).containsExactly(1L, 0L);
+        assertThat(driver.queryAccount(A).openOrderCount()).isEqualTo(40);
+        assertThat(executor.hasPendingWork()).isFalse();
+        undoStep();
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 100@93", "false, 100@94"})
+    void liquidationPassesASuspendedOrderAndLeavesItOpen(boolean hasOtherBid, String expectedTrade) {
+        createTrader(D, 1000);
+        executeTrade(D, B, 100, 100);
+        placeOrder(A, Side.BUY, 100, 94);
+        driver.sendCommand(A, Commands.encodeDeadManSwitch(1, 1_000));
+        placeOrder(C, Side.BUY, 100, hasOtherBid ? 93 : 80);
+        startStep(3_000);
+        driver.takeOutputs();
+        reportPrice(1, 94);
+        driver.drainPendingWork();
+        assertThat(takeTrades()).containsExactly(expectedTrade);
+        undoStep();
+        assertThat(describeBook()).startsWith("100@94");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {600, HOUR_MS})
+    void disconnectTimerKeepsItsDeadlineThroughAStepThatIsUndone(long stepMs) {
+        placeBidAndDisconnect();
+        startStep(stepMs);
+        driver.advanceTime(300);
+        assertThat(sellAtOnce(1)).isZero();
+        undoStep();
+        driver.advanceTime(449);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).contains(OrderReason.DISCONNECT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loginDuringAStepSavesTheOrdersOnlyIfTheStepIsUndone(boolean isUndone) {
+        placeBidAndDisconnect();
+        startStep(HOUR_MS);
+        driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 1, 98);
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(isUndone ? 0 : HOUR_MS);
+        driver.advanceTimeWithoutOutage(1_000);
+        assertThat(describeBook()).isEqualTo(isUndone ? "1@100 1@98 |" : "1@98 |");
+        assertThat(takeCancelReasons()).isEqualTo(isUndone ? List.of() : List.of(OrderReason.DISCONNECT));
+    }
+
+    @Test
+    void disconnectDuringAStepCancelsOnTime() {
+        startStep(HOUR_MS);
+        placeBidAndDisconnect();
+        driver.advanceTime(750);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    private void placeBidAndDisconnect() {
+        LoginOutputDecoder login = driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 1, 100);
+        driver.executeInputs(Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false));
     }
 
     private void placeGuardedBid(int marketId) {

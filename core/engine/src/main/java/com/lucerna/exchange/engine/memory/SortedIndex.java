@@ -54,7 +54,16 @@ public final class SortedIndex {
 
     /** Returns the node of the next key, or no record. */
     public long findNextNode(long node) {
-        return nodes.findRecord(findHigherIndex(MAJOR.get(node), MINOR.get(node)));
+        return findHigherNode(MAJOR.get(node), MINOR.get(node));
+    }
+
+    /** Returns the node of the least key above (major, minor), or no record. */
+    public long findHigherNode(long major, long minor) {
+        return nodes.findRecord(findHigherIndex(major, minor));
+    }
+
+    public static long getMajor(long node) {
+        return MAJOR.get(node);
     }
 
     public static long getMinor(long node) {

@@ -105,6 +105,13 @@ public final class BookSide {
         return next != NO_RECORD ? next : findFirstOrder(findNextLevelId(OrderRecord.LEVEL.get(order)));
     }
 
+    /** Returns the first order from {@code order} on that can trade at {@code nowMs}, or no record. */
+    public long findLiveOrderFrom(long order, OpenOrders openOrders, long nowMs) {
+        return order == NO_RECORD || openOrders.canTrade(order, nowMs)
+                ? order
+                : liveOrders.findLiveOrderAfter(order, openOrders, nowMs);
+    }
+
     /** Returns the first order after (price, priority) in matching order, or no record. Any values are allowed. */
     public long findOrderAfter(long priceTicks, long priority) {
         long clampedTicks = Math.clamp(priceTicks, -1, Integer.MAX_VALUE + 1L);

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.engine.state;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Field;
 import com.lucerna.exchange.engine.memory.Layout;
 import com.lucerna.exchange.engine.memory.RecordCodec;
@@ -41,23 +42,28 @@ public final class SessionRecord {
     public static final Field.Int64 TIMER_DEADLINE_MS = LAYOUT.addInt64("timerDeadlineMs");
     public static final Field.Uint8 IS_TIMER_ARMED = LAYOUT.addUint8("isTimerArmed");
     public static final Field.Uint8 CANCEL_ON_DISCONNECT = LAYOUT.addUint8("cancelOnDisconnect");
+    /** What an {@link UnconfirmedStep} has done to the armed timer. It is 0 outside one. */
+    static final Field.Uint8 STEP_STATE = LAYOUT.addUint8("stepState");
+
     static final Field.Int32 KEY_PREVIOUS = LAYOUT.addInt32("keyPrevious");
     static final Field.Int32 KEY_NEXT = LAYOUT.addInt32("keyNext");
 
     public static final RecordCodec CODEC = new RecordCodec(List.of(
-            SESSION_ID,
-            KEY_ID,
-            SLOT,
-            CONNECTION_ID,
-            CONNECTION_NUMBER,
-            LOGIN_ID,
-            IS_CONNECTED,
-            SHARD_ID,
-            CANCEL_ON_DISCONNECT,
-            IS_TIMER_ARMED,
-            TIMER_DEADLINE_MS,
-            LAST_SEQUENCE,
-            CONFIRMED_SEQUENCE));
+                    SESSION_ID,
+                    KEY_ID,
+                    SLOT,
+                    CONNECTION_ID,
+                    CONNECTION_NUMBER,
+                    LOGIN_ID,
+                    IS_CONNECTED,
+                    SHARD_ID,
+                    CANCEL_ON_DISCONNECT,
+                    IS_TIMER_ARMED,
+                    TIMER_DEADLINE_MS,
+                    LAST_SEQUENCE,
+                    CONFIRMED_SEQUENCE,
+                    STEP_STATE))
+            .introduceFields(RulesVersion.V4, STEP_STATE);
 
     private SessionRecord() {}
 }

@@ -67,6 +67,7 @@ public final class Timers {
             sessions.prepareWrite(session);
             SessionRecord.IS_TIMER_ARMED.set(session, 0);
             SessionRecord.TIMER_DEADLINE_MS.set(session, 0);
+            SessionRecord.STEP_STATE.set(session, 0);
         }
     }
 
@@ -102,6 +103,25 @@ public final class Timers {
         }
         selectedPositions.forEach(
                 position -> setDeadManDeadline(position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) + shiftMs));
+    }
+
+    /** Returns the sessions whose disconnect timer is armed. */
+    List<Long> listArmedSessions() {
+        List<Long> armedSessions = new ArrayList<>();
+        for (long node = ownerByDeadline.getFirstNode();
+                node != Table.NO_RECORD;
+                node = ownerByDeadline.findNextNode(node)) {
+            if ((SortedIndex.getMinor(node) & DISCONNECT_KEY_BIT) != 0) {
+                armedSessions.add(sessions.getRecord(SortedIndex.getValue(node)));
+            }
+        }
+        return armedSessions;
+    }
+
+    void postponeDisconnectTimer(long session, long durationMs) {
+        long deadlineMs = SessionRecord.TIMER_DEADLINE_MS.get(session) + durationMs;
+        disarmDisconnectTimer(session);
+        armDisconnectTimer(session, deadlineMs);
     }
 
     private static long getDisconnectKey(long session) {

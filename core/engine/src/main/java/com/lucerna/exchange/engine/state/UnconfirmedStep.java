@@ -7,22 +7,25 @@ import java.util.Objects;
 
 /**
  * A forward step of the clocks that is either an error or a suspension of the machines. Steady time includes it at once.
- * A dead-man timer that is due only for that reason suspends its orders, and the end of the step decides whether they
+ * A timer that is due only for that reason suspends its orders, and the end of the step decides whether they
  * are cancelled or trade again.
  */
 public final class UnconfirmedStep {
     /** The bounds of a step vary a little with the operators' samples. A change by this fraction of it ends it. */
     private static final long CHANGE_DIVISOR = 4;
 
-    // The low bits of PositionRecord.STEP_STATE tell the origin of the dead-man deadline.
+    // The origin of a deadline: a session's step state, and the low bits of a position's.
     private static final int ARMED_BEFORE_STEP = 0;
     private static final int ARMED_DURING_STEP = 1;
     private static final int POSTPONED_BY_STEP = 2;
     private static final int ORIGIN_BITS = 2;
     private static final int ORIGIN_MASK = (1 << ORIGIN_BITS) - 1;
 
+    /** Set in the record of market 0 if a disconnect timer suspended its orders last. */
+    private static final int DISCONNECT_BIT = 1 << ORIGIN_BITS;
     // The other bits are 0, or 1 plus the distance of the last suspended order's id from STEP_ORDER_ID.
-    private static final int MAX_ID_RANGE = Integer.MAX_VALUE >> ORIGIN_BITS;
+    private static final int ID_RANGE_SHIFT = ORIGIN_BITS + 1;
+    private static final int MAX_ID_RANGE = Integer.MAX_VALUE >> ID_RANGE_SHIFT;
 
     private final ExchangeState state;
     private final long global;
@@ -41,9 +44,13 @@ public final class UnconfirmedStep {
         return GlobalRecord.STEP_MS.get(global);
     }
 
-    /** Returns the id up to which the position's dead-man timer has suspended orders, or -1. */
+    public boolean isActive() {
+        return getStepMs(global) != 0;
+    }
+
+    /** Returns the id up to which a timer has suspended the orders that the position covers, or -1. */
     static long getSuspendedOrderId(long global, long position) {
-        int idRange = PositionRecord.STEP_STATE.get(position) >>> ORIGIN_BITS;
+        int idRange = PositionRecord.STEP_STATE.get(position) >>> ID_RANGE_SHIFT;
         return idRange == 0 ? -1 : GlobalRecord.STEP_ORDER_ID.get(global) + idRange - 1;
     }
 
@@ -69,6 +76,16 @@ public final class UnconfirmedStep {
 
     /** Unless the step was undone, it counts as time that has passed. The global record must be writable. */
     void endStep(boolean isUndone) {
+        for (long session : state.timers.listArmedSessions()) {
+            int origin = SessionRecord.STEP_STATE.get(session);
+            if (origin == POSTPONED_BY_STEP && !isUndone) {
+                state.timers.disarmDisconnectTimer(session);
+            } else {
+                // This also clears the step state.
+                state.timers.postponeDisconnectTimer(
+                        session, origin == ARMED_BEFORE_STEP && isUndone ? getStepMs(global) : 0);
+            }
+        }
         if (isUndone) {
             state.timers.shiftDeadManDeadlines(getStepMs(global), position -> getOrigin(position) == ARMED_BEFORE_STEP);
             for (Market market : state.markets.getListedMarkets()) {
@@ -97,19 +114,27 @@ public final class UnconfirmedStep {
         if (lastOrderId < 0) {
             return;
         }
+        OrderReason reason = (PositionRecord.STEP_STATE.get(position) & DISCONNECT_BIT) != 0
+                ? OrderReason.DISCONNECT
+                : OrderReason.DEAD_MAN_SWITCH;
         for (Market market :
                 Objects.requireNonNull(state.markets.selectMarkets(PositionRecord.MARKET_ID.get(position)))) {
             long covered = state.accounts.getPosition(PositionRecord.ACCOUNT_ID.get(position), market.id);
-            state.openOrders.voidOrdersUpTo(covered, Sides.BUY, OrderReason.DEAD_MAN_SWITCH, lastOrderId);
-            state.openOrders.voidOrdersUpTo(covered, Sides.SELL, OrderReason.DEAD_MAN_SWITCH, lastOrderId);
+            state.openOrders.voidOrdersUpTo(covered, Sides.BUY, reason, lastOrderId);
+            state.openOrders.voidOrdersUpTo(covered, Sides.SELL, reason, lastOrderId);
         }
     }
 
     /** Must follow each command that sets the position's dead-man deadline. Suspended orders stay suspended. */
     public void recordArming(long position) {
         if (getStepMs(global) != 0) {
-            setStepState(position, PositionRecord.STEP_STATE.get(position) >>> ORIGIN_BITS, ARMED_DURING_STEP);
+            setStepState(position, (PositionRecord.STEP_STATE.get(position) & ~ORIGIN_MASK) | ARMED_DURING_STEP);
         }
+    }
+
+    /** Must follow the arming of the session's disconnect timer. */
+    public void recordDisconnect(long session) {
+        SessionRecord.STEP_STATE.set(session, isActive() ? ARMED_DURING_STEP : ARMED_BEFORE_STEP);
     }
 
     /**
@@ -117,14 +142,33 @@ public final class UnconfirmedStep {
      * returns true.
      */
     public boolean trySuspendOrders(long position) {
-        long idRange = GlobalRecord.LAST_ORDER_ID.get(global) - GlobalRecord.STEP_ORDER_ID.get(global) + 1;
-        if (getStepMs(global) == 0 || getOrigin(position) != ARMED_BEFORE_STEP || idRange > MAX_ID_RANGE) {
+        if (!canSuspendOrders(getOrigin(position))) {
             return false;
         }
-        setStepState(position, (int) idRange, POSTPONED_BY_STEP);
+        setStepState(position, (int) getIdRange() << ID_RANGE_SHIFT | POSTPONED_BY_STEP);
         state.timers.setDeadManDeadline(
                 position, PositionRecord.DEAD_MAN_DEADLINE_MS.get(position) + getStepMs(global));
         return true;
+    }
+
+    /** Like {@link #trySuspendOrders}, for the due disconnect timer of a session. */
+    public boolean trySuspendAccountOrders(long session) {
+        if (!canSuspendOrders(SessionRecord.STEP_STATE.get(session))) {
+            return false;
+        }
+        long position = state.accounts.claimPosition(SessionRecord.ACCOUNT_ID.get(session), 0);
+        setStepState(position, (int) getIdRange() << ID_RANGE_SHIFT | DISCONNECT_BIT | getOrigin(position));
+        state.timers.postponeDisconnectTimer(session, getStepMs(global));
+        SessionRecord.STEP_STATE.set(session, POSTPONED_BY_STEP);
+        return true;
+    }
+
+    private boolean canSuspendOrders(int origin) {
+        return isActive() && origin == ARMED_BEFORE_STEP && getIdRange() <= MAX_ID_RANGE;
+    }
+
+    private long getIdRange() {
+        return GlobalRecord.LAST_ORDER_ID.get(global) - GlobalRecord.STEP_ORDER_ID.get(global) + 1;
     }
 
     /** For a restore: must follow the loading of each position. */
@@ -137,10 +181,10 @@ public final class UnconfirmedStep {
         }
     }
 
-    private void setStepState(long position, int idRange, int origin) {
+    private void setStepState(long position, int stepState) {
         boolean isIndexed = PositionRecord.STEP_STATE.get(position) != 0;
         state.accounts.positions.prepareWrite(position);
-        PositionRecord.STEP_STATE.set(position, idRange << ORIGIN_BITS | origin);
+        PositionRecord.STEP_STATE.set(position, stepState);
         if (!isIndexed) {
             indexPosition(position);
         }

@@ -137,6 +137,7 @@ final class Connections {
         if (!isClean && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             state.timers.armDisconnectTimer(
                     session, state.getSteadyMs() + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global));
+            state.unconfirmedStep.recordDisconnect(session);
         }
     }
 

@@ -58,8 +58,7 @@ final class Liquidation {
         order.priceTicks = position.lots > 0
                 ? Math.max(prices.lossLimitTicks(), slippageLimitTicks)
                 : Math.min(prices.lossLimitTicks(), slippageLimitTicks);
-        boolean isInBook =
-                market.findReachedOrders(order.side, order.priceTicks).findAny().isPresent();
+        boolean isInBook = findMaker(order).isPresent();
         if (!isInBook) {
             order.priceTicks = prices.deleveragingTicks();
         }
@@ -141,13 +140,21 @@ final class Liquidation {
         return stepCount;
     }
 
+    /** Returns the first reached order if it can be removed, and otherwise the first that can trade. */
+    private Optional<Order> findMaker(Order order) {
+        List<Order> makers =
+                order.market.findReachedOrders(order.side, order.priceTicks).toList();
+        return makers.stream()
+                .findFirst()
+                .filter(matching::isRemovable)
+                .or(() -> makers.stream().filter(matching::isStep).findFirst());
+    }
+
     /** Takes one step against the book, or returns false if the order reaches no resting order. */
     private boolean stepInBook(Order order, long bankruptcyTicks, List<Account> counterparties) {
         Market market = order.market;
         Account account = order.account;
-        Order maker = market.findReachedOrders(order.side, order.priceTicks)
-                .findFirst()
-                .orElse(null);
+        Order maker = findMaker(order).orElse(null);
         if (maker == null) {
             return false;
         }

@@ -61,9 +61,7 @@ final class Matching {
             if (reachedOrder.isEmpty()) {
                 break;
             }
-            long confirmedMs = Math.max(state.earliestMs, state.latestMs - state.unconfirmedStep.stepMs);
-            boolean isRemovable =
-                    reachedOrder.get().isVoided || reachedOrder.get().isExpired(confirmedMs);
+            boolean isRemovable = isRemovable(reachedOrder.get());
             boolean hasExtraBudget =
                     state.hasRules(RulesVersion.V4) && order.canRest() && state.extraRemovalCount < 32_768;
             if (!isStep(reachedOrder.get()) && isRemovable && (lapsedCount < stepLimit || hasExtraBudget)) {
@@ -115,6 +113,12 @@ final class Matching {
         state.workCount = stepCount;
         chargeSteps(order.account, stepCount + lapsedCount);
         return stepCount + lapsedCount;
+    }
+
+    /** Returns whether the order has lapsed even if an unconfirmed step is wrong. */
+    boolean isRemovable(Order order) {
+        return order.isVoided
+                || order.isExpired(Math.max(state.earliestMs, state.latestMs - state.unconfirmedStep.stepMs));
     }
 
     /** Returns whether meeting {@code maker} counts as a step. */

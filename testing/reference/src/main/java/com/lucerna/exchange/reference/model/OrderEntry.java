@@ -295,7 +295,8 @@ final class OrderEntry {
                 .filter(order -> order.status == OrderStatus.UNTRIGGERED
                         && order.market.isLive(state.steadyMs)
                         && order.isTriggerReached())
-                .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
+.filter(order -> state.unconfirmedStep.stepMs == 0 || registry.findLapseReason(order).isEmpty())
+.sorted(Comparator.<Order>comparingInt(order -> order.market.id)
                         .thenComparing(order -> order.triggerKind)
                         .thenComparingLong(order -> -Math.abs(order.market.markTicks - order.triggerPriceTicks)))
                 .toList();

@@ -136,6 +136,7 @@ final class Sessions {
         if (session.cancelsOnDisconnect && !isCleanLogout) {
             state.timerDeadlinesMs.put(
                     new ExchangeState.TimerId(true, session.id, 0), state.steadyMs + state.disconnectGraceMs);
+            state.unconfirmedStep.recordArming(new ExchangeState.TimerId(true, session.id, 0));
         }
     }
 

@@ -1,14 +1,22 @@
 package com.lucerna.exchange.reference.model;
 
 import com.lucerna.exchange.protocol.sbe.OrderReason;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
-/** A forward step of the clocks, and the dead-man timers that it concerns, until it is undone or confirmed. */
+/** A forward step of the clocks, and the timers that it concerns, until it is undone or confirmed. */
 final class UnconfirmedStep {
     private final ExchangeState state;
     private final Set<ExchangeState.TimerId> armedTimers = new HashSet<>();
     private final Set<ExchangeState.TimerId> postponedTimers = new HashSet<>();
+    /** By account id, the reason of the last timer that suspended its orders in all markets. */
+    private final Map<Integer, OrderReason> accountReasons = new HashMap<>();
+    /** The orders that such a timer suspended. */
+    private final Set<Order> accountOrders = new HashSet<>();
+
     private long firstOrderId;
     long stepMs;
 
@@ -36,16 +44,26 @@ final class UnconfirmedStep {
         } else {
             postponedTimers.forEach(state.timerDeadlinesMs::remove);
         }
-        for (Order order : state.openOrders.values()) {
-            if (order.isSuspended && !order.isVoided && !isUndone) {
-                order.isVoided = true;
-                order.account.getPosition(order.market).voidReasons.put(order.side, OrderReason.DEAD_MAN_SWITCH);
-            }
-            order.isSuspended = false;
+        if (!isUndone) {
+            accountOrders.forEach(
+                    order -> voidOrder(order, Objects.requireNonNull(accountReasons.get(order.account.id))));
+            state.openOrders.values().stream()
+                    .filter(order -> order.isSuspended)
+                    .forEach(order -> voidOrder(order, OrderReason.DEAD_MAN_SWITCH));
         }
+        state.openOrders.values().forEach(order -> order.isSuspended = false);
+        accountReasons.clear();
+        accountOrders.clear();
         armedTimers.clear();
         postponedTimers.clear();
         stepMs = 0;
+    }
+
+    private static void voidOrder(Order order, OrderReason reason) {
+        if (order.isActive()) {
+            order.isVoided = true;
+            order.account.getPosition(order.market).voidReasons.put(order.side, reason);
+        }
     }
 
     void recordArming(ExchangeState.TimerId timerId) {
@@ -57,16 +75,24 @@ final class UnconfirmedStep {
 
     /** If the step counted toward a due timer, suspends its orders and postpones it. */
     void suspendOrders(ExchangeState.TimerId timerId) {
-        if (stepMs > 0 && precedesStep(timerId) && state.lastOrderId - firstOrderId + 2 < 1 << 29) {
+        if (stepMs > 0 && precedesStep(timerId) && state.lastOrderId - firstOrderId + 2 < 1 << 28) {
             postponedTimers.add(timerId);
             state.timerDeadlinesMs.merge(timerId, stepMs, Long::sum);
-            for (Order order : state.getAccount(timerId.ownerId()).openOrders.values()) {
+            Account account = timerId.isDisconnect()
+                    ? state.sessions.get(timerId.ownerId() - 1).key.account()
+                    : state.getAccount(timerId.ownerId());
+            if (timerId.marketId() == 0) {
+                accountReasons.put(
+                        account.id, timerId.isDisconnect() ? OrderReason.DISCONNECT : OrderReason.DEAD_MAN_SWITCH);
+                accountOrders.addAll(account.openOrders.values());
+            }
+            for (Order order : account.openOrders.values()) {
                 order.isSuspended |= timerId.marketId() == 0 || timerId.marketId() == order.market.id;
             }
         }
     }
 
     private boolean precedesStep(ExchangeState.TimerId timerId) {
-        return !timerId.isDisconnect() && !armedTimers.contains(timerId) && !postponedTimers.contains(timerId);
+        return !armedTimers.contains(timerId) && !postponedTimers.contains(timerId);
     }
 }

@@ -61,8 +61,10 @@ public final class MassCancels {
         for (int i = 0; i < maxCount && timers.isDue(state.getSteadyMs()); i++) {
             long owner = timers.getNextOwner();
             if (timers.isNextDisconnectTimer()) {
-                timers.disarmDisconnectTimer(owner);
-                remover.voidAllOrders(SessionRecord.ACCOUNT_ID.get(owner), OrderReason.DISCONNECT);
+                if (!state.unconfirmedStep.trySuspendAccountOrders(owner)) {
+                    timers.disarmDisconnectTimer(owner);
+                    remover.voidAllOrders(SessionRecord.ACCOUNT_ID.get(owner), OrderReason.DISCONNECT);
+                }
             } else if (!state.unconfirmedStep.trySuspendOrders(owner)) {
                 timers.setDeadManDeadline(owner, 0);
                 Market[] markets =

@@ -49,17 +49,9 @@ public final class OrderRemover {
         openOrders.closeOrder(order, market, OrderRecord.STATUS_CANCELLED, reason);
     }
 
-    /** Removes an order that cannot trade: a voided, an expired or a suspended one. */
     public void removeVoidedOrExpired(long order, Market market) {
-        OrderReason reason;
-        if (openOrders.isVoided(order)) {
-            reason = openOrders.getVoidReason(order);
-        } else {
-            boolean isExpired = openOrders.isVoidedOrExpired(order, RuleClocks.getLatestMs(global));
-            reason = isExpired ? OrderReason.EXPIRED : OrderReason.DEAD_MAN_SWITCH;
-        }
-        removeOrder(order, market, reason);
-    }
+removeOrder(order, market, openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED);
+}
 
     /** Lowers a resting order's quantity by less than its remainder. */
     void reduceOrder(long order, Market market, int lots, OrderReason reason) {

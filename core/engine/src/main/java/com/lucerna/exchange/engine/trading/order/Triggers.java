@@ -4,6 +4,7 @@ import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.SortedIndex;
+import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
@@ -13,6 +14,7 @@ import com.lucerna.exchange.engine.trading.wire.CommandResult;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.TriggerKind;
+import java.util.Arrays;
 
 /** Fires stop and take-profit orders in bounded slices. */
 public final class Triggers {
@@ -29,6 +31,16 @@ public final class Triggers {
     /** False only if no order is due. It spares most batches a pass over the markets. */
     private boolean mayHaveDueOrders = true;
 
+    /**
+     * By market and trigger kind, the last order that a search skipped during an unconfirmed step, or a price key of 0. No
+     * order up to it can fire until a mark moves, the step ends or its time goes back.
+     */
+    private final long[] skippedPriceKeys = new long[2 * (EngineLimits.MAX_MARKET_ID + 1)];
+
+    private final long[] skippedOrderIds = new long[skippedPriceKeys.length];
+    /** The latest time at which a search skipped an order, or 0 if none is skipped. */
+    private long skipTimeMs;
+
     public Triggers(
             ExchangeState state, EntryChecks entryChecks, Matcher matcher, OrderRemover remover, CommandResult result) {
         this.result = result;
@@ -41,13 +53,26 @@ public final class Triggers {
     /** Must follow whatever can move a mark or make a market live. */
     public void recheckMarkets() {
         mayHaveDueOrders = true;
+        if (skipTimeMs != 0) {
+            skipTimeMs = 0;
+            Arrays.fill(skippedPriceKeys, 0);
+        }
+    }
+
+    private void recheckSkippedOrders() {
+        if (skipTimeMs != 0
+                && (!state.unconfirmedStep.isActive() || RuleClocks.getLatestMs(state.global) < skipTimeMs)) {
+            recheckMarkets();
+        }
     }
 
     public boolean hasDueOrders() {
+        recheckSkippedOrders();
         return mayHaveDueOrders && findNextDueOrder() != NO_RECORD;
     }
 
     public void fireDueOrders() {
+        recheckSkippedOrders();
         for (int budget = SLICE_BUDGET; budget > 0 && mayHaveDueOrders; ) {
             long order = findNextDueOrder();
             if (order == NO_RECORD) {
@@ -83,10 +108,26 @@ public final class Triggers {
 
     private long findDueOrder(Market market, int triggerKind) {
         SortedIndex triggers = market.getTriggers(triggerKind);
-        boolean isDue = !triggers.isEmpty()
-                && triggers.getFirstMajor() <= Market.getTriggerSign(triggerKind) * market.getMarkTicks()
-                && market.isLive(state.getSteadyMs());
-        return isDue ? state.knownOrders.table.getRecord(triggers.getFirstValue()) : NO_RECORD;
+        long sign = Market.getTriggerSign(triggerKind);
+        int slot = 2 * market.id + (sign > 0 ? 0 : 1);
+        long node = skippedPriceKeys[slot] == 0
+                ? triggers.getFirstNode()
+                : triggers.findHigherNode(skippedPriceKeys[slot], skippedOrderIds[slot]);
+        for (;
+                node != NO_RECORD
+                        && SortedIndex.getMajor(node) <= sign * market.getMarkTicks()
+                        && market.isLive(state.getSteadyMs());
+                node = triggers.findNextNode(node)) {
+            long order = state.knownOrders.table.getRecord(SortedIndex.getValue(node));
+            long latestMs = RuleClocks.getLatestMs(state.global);
+            if (!state.unconfirmedStep.isActive() || state.openOrders.canTrade(order, latestMs)) {
+                return order;
+            }
+            skippedPriceKeys[slot] = SortedIndex.getMajor(node);
+            skippedOrderIds[slot] = SortedIndex.getMinor(node);
+            skipTimeMs = latestMs;
+        }
+        return NO_RECORD;
     }
 
     /** Returns the number of steps. */

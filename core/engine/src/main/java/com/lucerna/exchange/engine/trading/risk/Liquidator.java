@@ -13,6 +13,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
@@ -143,7 +144,7 @@ public final class Liquidator {
         int slippageLimitTicks = market.clampPrice(markTicks
                 - sign * Arithmetic.scalePpmDown(markTicks, MarketRecord.LIQUIDATION_SLIPPAGE_PPM.get(market.record)));
         int limitTicks = sign * Math.max(sign * lossLimitTicks, sign * slippageLimitTicks);
-        return market.getBook(positionSide).isReachedBy(limitTicks)
+        return findMaker(market.getBook(positionSide), limitTicks) != NO_RECORD
                 ? tradeInBook(market, limitTicks)
                 : deleveragePosition(market, deleveragingTicks);
     }
@@ -151,8 +152,7 @@ public final class Liquidator {
     private int tradeInBook(Market market, int limitTicks) {
         BookSide book = market.getBook(positionSide);
         int stepCount = 0;
-        for (; needsStep(stepCount) && book.isReachedBy(limitTicks); stepCount++) {
-            long maker = book.findFirstOrder(book.getBestLevelId());
+        for (long maker; needsStep(stepCount) && (maker = findMaker(book, limitTicks)) != NO_RECORD; stepCount++) {
             makers.prefetchSuccessors(book, maker);
             // The account's own orders were voided when its liquidation began, so there is no self-trade.
             if (!state.openOrders.canTrade(maker, RuleClocks.getLatestMs(state.global))) {
@@ -171,6 +171,17 @@ public final class Liquidator {
             }
         }
         return stepCount;
+    }
+
+    /** Returns the order of the next step, or no record. From an order that an unconfirmed step withholds, only a live one counts. */
+    private long findMaker(BookSide book, int limitTicks) {
+        long maker = book.findFirstOrder(book.getBestLevelId());
+        if (maker != NO_RECORD && !state.openOrders.isVoidedOrExpired(maker, RuleClocks.getConfirmedMs(state.global))) {
+            maker = book.findLiveOrderFrom(maker, state.openOrders, RuleClocks.getLatestMs(state.global));
+        }
+        return maker == NO_RECORD || book.isWorsePrice(OrderRecord.PRICE_TICKS.get(maker), limitTicks)
+                ? NO_RECORD
+                : maker;
     }
 
     private int deleveragePosition(Market market, int priceTicks) {
