@@ -29,8 +29,8 @@ stops every operator at every replay. So such an order is cancelled with `MATCH_
 
 ## Cost
 
-A book read waits until the market's voided orders are removed, and is refused with `OVERLOADED` after 5 s. While over 1,000 accounts have voided
-orders, every market's reads wait. A batch can have 32,768 more removals. During an upgrade, an old gateway's conflated depth waits too.
+A book read waits until the market's voided orders are removed, and is refused with `OVERLOADED` after 5 s.
+A batch can have 32,768 more removals. During an upgrade, an old gateway's conflated depth waits too.
 
 ## Tests
 

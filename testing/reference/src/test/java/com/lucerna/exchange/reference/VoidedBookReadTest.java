@@ -18,6 +18,7 @@ import com.lucerna.exchange.reference.driver.TestGenesis;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,7 +74,6 @@ final class VoidedBookReadTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-money-02", message = "batches until the other market's book is readable")
     void bookReadDoesNotWaitForTheVoidedOrdersOfAnotherMarket() {
         try (var driver = new ExchangeDriver(executor)) {
             driver.createTraders(List.of(2, 3), 1_000_000_000_000L);
@@ -95,6 +95,23 @@ final class VoidedBookReadTest {
             assertThat(batchCount)
                     .as("batches until the other market's book is readable")
                     .isLessThan(10);
+        }
+    }
+
+    @Test
+    void bookReadDoesNotWaitForManyAccountsOfAnotherMarket() {
+        try (var driver = new ExchangeDriver(executor)) {
+            List<Integer> accountIds = IntStream.range(2, 1_402).boxed().toList();
+            driver.createTraders(accountIds, 1_000_000_000L);
+            driver.administerExchange(new MarketParameters(1).encodeCommand(), new MarketParameters(2).encodeCommand());
+            driver.sendCommand(2, Commands.encodePriceReport(Map.of(1, 100L, 2, 100L)));
+            List<EncodedMessage> commands = List.of(
+                    new OrderRequest(1, Side.SELL, 1, 100).encodeCommand(), Commands.encodeDeadManSwitch(1, 100));
+            accountIds.forEach(accountId -> driver.executeInputs(driver.encodeNextRequests(accountId, commands)));
+            driver.advanceTime(100);
+
+            assertThat(readsVoidedOrders(Queries.encodeDepth(1, 0))).isTrue();
+            assertThat(readsVoidedOrders(Queries.encodeDepth(2, 0))).isFalse();
         }
     }
 

@@ -11,8 +11,8 @@ import java.util.Arrays;
 
 /** The whole replicated state with its derived indexes. */
 public final class ExchangeState {
-    /** For each open order an expiry, a voided side, and a trigger or a live-order entry; level pages; timers and their step states. */
-    private static final int MAX_TREE_NODE_COUNT = 3 * EngineLimits.MAX_OPEN_ORDERS
+    /** For each open order an expiry, a voided side twice, and a trigger or a live-order entry; level pages; timers and their step states. */
+    private static final int MAX_TREE_NODE_COUNT = 4 * EngineLimits.MAX_OPEN_ORDERS
             + EngineLimits.MAX_PRICE_LEVELS
             + 2 * EngineLimits.MAX_POSITIONS
             + EngineLimits.MAX_ID;

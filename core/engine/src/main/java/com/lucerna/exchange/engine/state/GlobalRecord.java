@@ -70,9 +70,17 @@ public final class GlobalRecord {
     static final Field.Int64 STEP_MS = LAYOUT.addInt64("stepMs");
     /** The last order id before that step. */
     static final Field.Int64 STEP_ORDER_ID = LAYOUT.addInt64("stepOrderId");
+    /** The market whose voided order a slice removed last, or 0 if the slice left none. */
+    public static final Field.Int32 REMOVAL_CURSOR = LAYOUT.addInt32("removalCursor");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
-            .introduceFields(RulesVersion.V4, LAST_CLIENT_INPUT_TIME_MS, ARE_GATEWAYS_LOST, STEP_MS, STEP_ORDER_ID)
+            .introduceFields(
+                    RulesVersion.V4,
+                    LAST_CLIENT_INPUT_TIME_MS,
+                    ARE_GATEWAYS_LOST,
+                    STEP_MS,
+                    STEP_ORDER_ID,
+                    REMOVAL_CURSOR)
             .introduceFields(
                     RulesVersion.V3,
                     OUTAGE_MS,

@@ -28,6 +28,8 @@ public final class OpenOrders {
     private final SortedIndex orderByExpiry;
     /** The key is (account id, 2 * market id + side), and the value the position. */
     private final SortedIndex voidedSides;
+    /** The same entries under the key (market id, 2 * account id + side). */
+    private final SortedIndex voidedSidesByMarket;
 
     /** The list id is the address of the side block. */
     private final ListSeekIndex sideSeekIndex;
@@ -52,6 +54,7 @@ public final class OpenOrders {
         accountsAddress = accounts.table.getAddress();
         orderByExpiry = new SortedIndex(treeNodes);
         voidedSides = new SortedIndex(treeNodes);
+        voidedSidesByMarket = new SortedIndex(treeNodes);
         sideSeekIndex = new ListSeekIndex(
                 store,
                 orders,
@@ -122,23 +125,46 @@ public final class OpenOrders {
     }
 
     /** Returns the expired or voided order that is removed next, or no record. */
-    public long findNextRemoval(long nowMs) {
+    public long findNextRemoval(long nowMs, boolean isByMarket) {
         if (!orderByExpiry.isEmpty() && orderByExpiry.getFirstMajor() <= nowMs) {
             return orders.getRecord(orderByExpiry.getFirstValue());
         }
-        long position = accounts.getPositionAt(voidedSides.getFirstValue());
-        int side = (int) voidedSides.getFirstMinor() & 1;
-        return PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
+        long node = findFirstVoidedSide(isByMarket);
+        return node == NO_RECORD ? NO_RECORD : PositionRecord.ORDERS.findFirst(ordersAddress, getVoidedSideBlock(node));
+    }
+
+    /** By market, the removal starts after the market that had the last turn. */
+    private long findFirstVoidedSide(boolean isByMarket) {
+        if (!isByMarket) {
+            return voidedSides.getFirstNode();
+        }
+        int cursor = GlobalRecord.REMOVAL_CURSOR.get(global);
+        long node = cursor == 0 ? NO_RECORD : voidedSidesByMarket.findHigherNode(cursor, Long.MAX_VALUE);
+        return node == NO_RECORD ? voidedSidesByMarket.getFirstNode() : node;
+    }
+
+    private long getVoidedSideBlock(long node) {
+        return PositionRecord.getSideBlock(
+                accounts.getPositionAt(SortedIndex.getValue(node)), (int) SortedIndex.getMinor(node) & 1);
+    }
+
+    public boolean hasVoidedOrders() {
+        return !voidedSides.isEmpty();
+    }
+
+    public boolean hasVoidedOrders(int marketId) {
+        long node = voidedSidesByMarket.findHigherNode(marketId, -1);
+        return node != NO_RECORD && SortedIndex.getMajor(node) == marketId;
     }
 
     /** Fills {@code sideBlocks} with the first voided sides in removal order, and returns their count. */
-    public int listVoidedSides(long[] sideBlocks) {
+    public int listVoidedSides(long[] sideBlocks, boolean isByMarket) {
+        SortedIndex sides = isByMarket ? voidedSidesByMarket : voidedSides;
         int sideCount = 0;
-        for (long node = voidedSides.getFirstNode();
+        for (long node = findFirstVoidedSide(isByMarket);
                 sideCount < sideBlocks.length && node != NO_RECORD;
-                node = voidedSides.findNextNode(node)) {
-            long position = accounts.getPositionAt(SortedIndex.getValue(node));
-            sideBlocks[sideCount++] = PositionRecord.getSideBlock(position, (int) SortedIndex.getMinor(node) & 1);
+                node = sides.findNextNode(node)) {
+            sideBlocks[sideCount++] = getVoidedSideBlock(node);
         }
         return sideCount;
     }
@@ -306,6 +332,10 @@ public final class OpenOrders {
     }
 
     public void indexVoidedSide(long position, int side) {
+        voidedSidesByMarket.addEntry(
+                PositionRecord.MARKET_ID.get(position),
+                getAccountSideKey(position, side),
+                accounts.positions.getIndex(position));
         voidedSides.addEntry(
                 PositionRecord.ACCOUNT_ID.get(position),
                 getSideKey(position, side),
@@ -347,6 +377,7 @@ public final class OpenOrders {
         long firstOrder = PositionRecord.ORDERS.findFirst(ordersAddress, PositionRecord.getSideBlock(position, side));
         if (firstOrder == NO_RECORD || !isVoided(firstOrder)) {
             voidedSides.removeEntry(PositionRecord.ACCOUNT_ID.get(position), getSideKey(position, side));
+            voidedSidesByMarket.removeEntry(PositionRecord.MARKET_ID.get(position), getAccountSideKey(position, side));
             accounts.positions.prepareWrite(position);
             PositionRecord.setVoided(position, side, 0, 0);
         }
@@ -378,6 +409,10 @@ public final class OpenOrders {
 
     private static long getSideKey(long position, int side) {
         return 2L * PositionRecord.MARKET_ID.get(position) + side;
+    }
+
+    private static long getAccountSideKey(long position, int side) {
+        return 2L * PositionRecord.ACCOUNT_ID.get(position) + side;
     }
 
     private long getExpiryMs(long order) {

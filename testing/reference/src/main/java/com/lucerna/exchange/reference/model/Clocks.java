@@ -89,6 +89,7 @@ final class Clocks {
     /** Drops what rules version 3 does not keep. */
     void returnToVersion3() {
         state.unconfirmedStep.endStep(/* isUndone= */ false);
+        state.removalCursor = 0;
         lastClientInputTimeMs = 0;
         areGatewaysLost = false;
     }

@@ -65,6 +65,7 @@ final class ExchangeState {
     boolean areWithdrawalsPaused;
     boolean isScanRequested;
     int triggerCursor;
+    int removalCursor;
 
     /** The steps of the long orders of this batch, by account id. */
     final Map<Integer, Integer> chargedSteps = new TreeMap<>();

@@ -126,7 +126,10 @@ final class OrderRegistry {
                 .sorted(Comparator.comparingLong(order -> order.expireTimeMs));
         Stream<Order> voidedOrders = state.openOrders.values().stream()
                 .filter(order -> order.isVoided && !order.isExpired(state.earliestMs))
-                .sorted(Comparator.<Order>comparingInt(order -> order.account.id)
+                .sorted(Comparator.<Order>comparingInt(order -> state.hasRules(RulesVersion.V4)
+                                ? Math.floorMod(order.market.id - state.removalCursor - 1, 256)
+                                : 0)
+                        .thenComparingInt(order -> order.account.id)
                         .thenComparingInt(order -> order.market.id)
                         .thenComparing(order -> order.side));
         return Stream.concat(expiredOrders, voidedOrders);
@@ -136,7 +139,12 @@ final class OrderRegistry {
         for (Order order : findLapsedOrders()
                 .limit(BASE_REMOVAL_COUNT + inputBytes / INPUT_BYTES_PER_REMOVAL)
                 .toList()) {
+            state.removalCursor = order.isExpired(state.earliestMs) ? state.removalCursor : order.market.id;
             removeOrder(order, findLapseReason(order).orElseThrow());
+        }
+        if (!state.hasRules(RulesVersion.V4)
+                || state.openOrders.values().stream().noneMatch(order -> order.isVoided)) {
+            state.removalCursor = 0;
         }
     }
 

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
@@ -50,8 +51,8 @@ public final class OrderRemover {
     }
 
     public void removeVoidedOrExpired(long order, Market market) {
-removeOrder(order, market, openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED);
-}
+        removeOrder(order, market, openOrders.isVoided(order) ? openOrders.getVoidReason(order) : OrderReason.EXPIRED);
+    }
 
     /** Lowers a resting order's quantity by less than its remainder. */
     void reduceOrder(long order, Market market, int lots, OrderReason reason) {
@@ -98,19 +99,25 @@ removeOrder(order, market, openOrders.isVoided(order) ? openOrders.getVoidReason
     }
 
     public boolean hasDueRemovals() {
-        return openOrders.findNextRemoval(RuleClocks.getEarliestMs(global)) != NO_RECORD;
+        return openOrders.hasVoidedOrders() || openOrders.getNextExpiryMs() <= RuleClocks.getEarliestMs(global);
     }
 
-    /** Removes one slice of expired and voided orders. */
+    /** Removes one slice of expired and voided orders. From rules version 4 the markets take turns, because reads of a book wait for it. */
     public void removeDueOrders(int inputBytes) {
         int maxCount = BASE_REMOVALS_PER_BATCH + inputBytes / INPUT_BYTES_PER_REMOVAL;
+        long earliestMs = RuleClocks.getEarliestMs(global);
+        boolean isByMarket = state.hasRules(RulesVersion.V4);
+        int cursor = GlobalRecord.REMOVAL_CURSOR.get(global);
         long order;
         for (int i = 0;
-                i < maxCount && (order = openOrders.findNextRemoval(RuleClocks.getEarliestMs(global))) != NO_RECORD;
+                i < maxCount && (order = openOrders.findNextRemoval(earliestMs, isByMarket)) != NO_RECORD;
                 i++) {
+            int marketId = OrderRecord.MARKET_ID.get(order);
+            cursor = openOrders.getNextExpiryMs() <= earliestMs ? cursor : marketId;
             prefetcher.prefetchNext();
-            removeVoidedOrExpired(order, state.markets.getMarket(OrderRecord.MARKET_ID.get(order)));
+            removeVoidedOrExpired(order, state.markets.getMarket(marketId));
         }
+        GlobalRecord.REMOVAL_CURSOR.set(global, isByMarket && openOrders.hasVoidedOrders() ? cursor : 0);
     }
 
     /** Returns whether it removed an order, so that an excess may remain. */

@@ -2,6 +2,7 @@ package com.lucerna.exchange.engine.trading.order;
 
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.memory.Prefetcher;
 import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -34,7 +35,7 @@ final class RemovalPrefetcher {
     }
 
     private int prefetchGroup() {
-        int sideCount = state.openOrders.listVoidedSides(sideBlocks);
+        int sideCount = state.openOrders.listVoidedSides(sideBlocks, state.hasRules(RulesVersion.V4));
         for (int i = 0; i < sideCount; i++) {
             cursors[i] = PositionRecord.ORDERS.findFirst(orders.getAddress(), sideBlocks[i]);
             Prefetcher.touchRecord(cursors[i]);

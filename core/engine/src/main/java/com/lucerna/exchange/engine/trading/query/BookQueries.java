@@ -7,7 +7,6 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.engine.state.OrderRecord;
-import com.lucerna.exchange.engine.state.PositionRecord;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.protocol.sbe.BookQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookReplyEncoder;
@@ -22,8 +21,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** The queries about one market's book. */
 final class BookQueries {
     private static final int MAX_ROW_COUNT = 1_000;
-    /** With more pending mass cancels than this, every market is assumed to have one. */
-    private static final int MAX_EXAMINED_ACCOUNT_COUNT = 1_000;
+
     // The cursor is uint8 side, int64 price, int64 priority, int64 order id.
     private static final int CURSOR_PRICE_OFFSET = 1;
     private static final int CURSOR_PRIORITY_OFFSET = 9;
@@ -44,19 +42,7 @@ final class BookQueries {
     }
 
     boolean mayHaveVoidedOrders(int marketId) {
-        if (state.markets.findMarket(marketId) == null) {
-            return false;
-        }
-        int accountId = state.openOrders.findAccountWithVoidedOrders(0);
-        for (int count = 0; accountId >= 0 && count < MAX_EXAMINED_ACCOUNT_COUNT; count++) {
-            long position = state.accounts.getPosition(accountId, marketId);
-            if (PositionRecord.getVoidReason(position, Sides.BUY) != 0
-                    || PositionRecord.getVoidReason(position, Sides.SELL) != 0) {
-                return true;
-            }
-            accountId = state.openOrders.findAccountWithVoidedOrders(accountId + 1);
-        }
-        return accountId >= 0;
+        return state.openOrders.hasVoidedOrders(marketId);
     }
 
     MessageEncoderFlyweight listLevels(DepthQueryDecoder query) {
