@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A listed market: its parameters, book, prices and funding. */
@@ -78,8 +79,14 @@ final class Market {
 
     /** Returns the lots at each price of {@code side}, best price first. */
     Map<Long, Long> computeLevels(Side side) {
+        return computeLevels(side, _ -> true);
+    }
+
+    Map<Long, Long> computeLevels(Side side, Predicate<Order> filter) {
         Map<Long, Long> levels = new LinkedHashMap<>();
-        getBook(side).forEach(order -> levels.merge(order.priceTicks, order.getRemainingLots(), Long::sum));
+        getBook(side).stream()
+                .filter(filter)
+                .forEach(order -> levels.merge(order.priceTicks, order.getRemainingLots(), Long::sum));
         return levels;
     }
 

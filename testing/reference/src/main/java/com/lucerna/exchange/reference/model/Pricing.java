@@ -14,6 +14,7 @@ import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 
 /** Derives the index, the mark and the funding rate. */
 final class Pricing {
@@ -161,12 +162,20 @@ final class Pricing {
         return Arithmetic.applyPpmFloor(market.indexTicks, Math.min(market.parameters.maxBasisPpm, marginCapPpm));
     }
 
-    private static void sampleBasis(Market market, long maxBasisTicks) {
+    /** Returns the lots at each price that count in samples, best price first. */
+    private Map<Long, Long> computeSampledLevels(Market market, Side side) {
+        return market.computeLevels(
+                side,
+                order -> !state.hasRules(RulesVersion.V4)
+                        || !(order.isVoided || order.isSuspended || order.isExpired(state.latestMs)));
+    }
+
+    private void sampleBasis(Market market, long maxBasisTicks) {
         long sample = 0;
-        if (!market.getBook(Side.BUY).isEmpty() && !market.getBook(Side.SELL).isEmpty()) {
-            long midMilliTicks = 500
-                    * (market.getBook(Side.BUY).first().priceTicks
-                            + market.getBook(Side.SELL).first().priceTicks);
+        Set<Long> bidsTicks = computeSampledLevels(market, Side.BUY).keySet();
+        Set<Long> asksTicks = computeSampledLevels(market, Side.SELL).keySet();
+        if (!bidsTicks.isEmpty() && !asksTicks.isEmpty()) {
+            long midMilliTicks = 500 * (Collections.max(bidsTicks) + Collections.min(asksTicks));
             sample = Math.clamp(midMilliTicks - 1000 * market.indexTicks, -1000 * maxBasisTicks, 1000 * maxBasisTicks);
         }
         market.basisMilliTicks += (sample - market.basisMilliTicks) / 8;
@@ -181,7 +190,7 @@ final class Pricing {
 
     private long computeImpactPrice(Market market, Side side) {
         BigInteger notional = BigInteger.ZERO;
-        for (Map.Entry<Long, Long> level : market.computeLevels(side).entrySet().stream()
+        for (Map.Entry<Long, Long> level : computeSampledLevels(market, side).entrySet().stream()
                 .limit(state.hasRules(RulesVersion.V3) ? Long.MAX_VALUE : V2_IMPACT_LEVELS)
                 .toList()) {
             notional = notional.add(multiply(level.getKey(), level.getValue(), market.unit));

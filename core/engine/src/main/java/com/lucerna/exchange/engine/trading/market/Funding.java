@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.trading.market;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -8,6 +9,7 @@ import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
@@ -150,6 +152,9 @@ public final class Funding {
     private long findImpactPrice(Market market, int side, long indexTicks) {
         BookSide book = market.getBook(side);
         long missingNotional = MarketRecord.IMPACT_NOTIONAL.get(market.record);
+        if (state.hasRules(RulesVersion.V4)) {
+            return findLiveImpactPrice(market, book, missingNotional, indexTicks);
+        }
         int levelId = book.getBestLevelId();
         int maxLevelCount = state.hasRules(RulesVersion.V3) ? Integer.MAX_VALUE : V2_IMPACT_LEVEL_COUNT;
         for (int i = 0; i < maxLevelCount && levelId != BookSide.NO_LEVEL; i++) {
@@ -163,6 +168,26 @@ public final class Funding {
             }
             missingNotional -= market.getNotional(book.getTotalLots(levelId), priceTicks);
             levelId = book.findNextLevelId(levelId);
+        }
+        return indexTicks;
+    }
+
+    /** The totals of levels include orders that cannot trade, so this reads the orders. */
+    private long findLiveImpactPrice(Market market, BookSide book, long impactNotional, long indexTicks) {
+        long missingNotional = impactNotional;
+        long order = book.findFirstOrder(book.getBestLevelId());
+        for (;
+                (order = book.findLiveOrderFrom(order, state.openOrders, RuleClocks.getLatestMs(state.global)))
+                        != Table.NO_RECORD;
+                order = book.findNextOrder(order)) {
+            int priceTicks = OrderRecord.PRICE_TICKS.get(order);
+            if (book.isWorsePrice(priceTicks, (int) indexTicks)) {
+                break;
+            }
+            missingNotional -= market.getNotional(OrderRecord.getRemainingLots(order), priceTicks);
+            if (missingNotional <= 0) {
+                return priceTicks;
+            }
         }
         return indexTicks;
     }

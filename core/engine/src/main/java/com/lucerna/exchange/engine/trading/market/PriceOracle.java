@@ -1,13 +1,16 @@
 package com.lucerna.exchange.engine.trading.market;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.memory.Table;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.Market;
 import com.lucerna.exchange.engine.state.MarketRecord;
+import com.lucerna.exchange.engine.state.OrderRecord;
 import com.lucerna.exchange.engine.state.OutageGrace;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.Sides;
 import com.lucerna.exchange.engine.trading.account.GainHold;
 import com.lucerna.exchange.engine.trading.wire.CommandResult;
@@ -194,18 +197,25 @@ public final class PriceOracle {
         return Arithmetic.scalePpmDown(MarketRecord.INDEX_PRICE_TICKS.get(market.record), maxBasisPpm);
     }
 
-    private static void sampleBasis(Market market, long indexTicks, long maxBasisTicks) {
-        BookSide bids = market.getBook(Sides.BUY);
-        BookSide asks = market.getBook(Sides.SELL);
+    private void sampleBasis(Market market, long indexTicks, long maxBasisTicks) {
+        long bid = findBestOrder(market.getBook(Sides.BUY));
+        long ask = findBestOrder(market.getBook(Sides.SELL));
         long sample = 0;
-        if (bids.getOrderCount() > 0 && asks.getOrderCount() > 0) {
-            long doubleMidTicks =
-                    (long) bids.getPriceTicks(bids.getBestLevelId()) + asks.getPriceTicks(asks.getBestLevelId());
+        if (bid != Table.NO_RECORD && ask != Table.NO_RECORD) {
+            long doubleMidTicks = (long) OrderRecord.PRICE_TICKS.get(bid) + OrderRecord.PRICE_TICKS.get(ask);
             long limit = MILLITICKS_PER_TICK * maxBasisTicks;
             sample = Math.clamp(MILLITICKS_PER_TICK * (doubleMidTicks - 2 * indexTicks) / 2, -limit, limit);
         }
         long basis = MarketRecord.BASIS_MILLITICKS.get(market.record);
         MarketRecord.BASIS_MILLITICKS.add(market.record, (sample - basis) / BASIS_SMOOTHING_DIVISOR);
+    }
+
+    /** From rules version 4 only an order that can trade counts, because the others would steer the mark at no risk. */
+    private long findBestOrder(BookSide book) {
+        long order = book.findFirstOrder(book.getBestLevelId());
+        return state.hasRules(RulesVersion.V4)
+                ? book.findLiveOrderFrom(order, state.openOrders, RuleClocks.getLatestMs(state.global))
+                : order;
     }
 
     private static int findSource(long record, int keyId) {
