@@ -3,7 +3,7 @@ package com.lucerna.exchange.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -64,6 +64,7 @@ final class GlobalLimitsTest {
     @Test
     @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
     void refusesANewPriceLevelBeyondTheLimit() {
+        executor.setRulesVersion(RulesVersion.V3);
         driver.createTrader(ACCOUNT_ID, 1L << 58);
         var market = new MarketParameters(1);
         market.tickSizeNanos = 1_000;
@@ -113,7 +114,6 @@ final class GlobalLimitsTest {
 
     @Test
     @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
-    @ExpectedFailure(bug = "kb21", message = "the first order of an account")
     void accountsWithDefaultLimitsLeavePriceLevelsForAnother() {
         driver.createTrader(ACCOUNT_ID, 1L << 48);
         var market = new MarketParameters(1);
@@ -131,6 +131,12 @@ final class GlobalLimitsTest {
         assertThat(sendCommand(encodeBid(MAX_PRICE_LEVELS + 1)))
                 .as("the first order of an account")
                 .isEqualTo(ResultCode.OK);
+        for (int orderCount = 1; orderCount < 16; orderCount++) {
+            assertThat(sendCommand(encodeBid(MAX_PRICE_LEVELS + 1 + orderCount)))
+                    .isEqualTo(ResultCode.OK);
+        }
+        assertThat(sendCommand(encodeBid(5))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(executor.getEngine().getRestingOrderCount()).isEqualTo(MAX_PRICE_LEVELS / 2 + 16);
     }
 
     private void placeBids(int accountId, int minTicks, int maxTicks) {

@@ -29,6 +29,10 @@ public final class EngineLimits {
     public static final int MAX_SESSIONS_PER_KEY = 256;
     public static final int MAX_KEYS = 1 << 20;
     public static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
+    /** From rules version 4, each account can rest this many orders whatever the others do. */
+    public static final int RESERVED_OPEN_ORDERS = 16;
+    /** The levels beyond this count are those of the reserved orders. Only an account with a key has orders. */
+    static final int MAX_SHARED_PRICE_LEVELS = MAX_PRICE_LEVELS - MAX_KEYS * RESERVED_OPEN_ORDERS;
 
     /** While this many results are stored in all, a session's window is {@link #REDUCED_WINDOW_SIZE}. */
     public static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;

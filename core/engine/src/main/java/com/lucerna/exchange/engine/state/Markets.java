@@ -192,7 +192,11 @@ public final class Markets {
                 && book.findFirstOrder(book.findLevelId(priceTicks)) == Table.NO_RECORD;
     }
 
-    /** Prefetches the cache line of a level of any book. */
+    public boolean areSharedLevelsUsed() {
+return levelPages.getLevelCount() >= EngineLimits.MAX_SHARED_PRICE_LEVELS;
+}
+
+/** Prefetches the cache line of a level of any book. */
     public void prefetchLevel(int levelId) {
         Prefetcher.touchField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
     }

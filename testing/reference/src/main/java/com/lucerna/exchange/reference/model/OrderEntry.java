@@ -205,14 +205,21 @@ final class OrderEntry {
     }
 
     private boolean hasRoomForLevel(Order order, long priceTicks) {
-        return state.openOrders.size() < MAX_PRICE_LEVELS
-                || order.market.computeLevels(order.side).containsKey(priceTicks)
+        if (state.hasRules(RulesVersion.V4) && order.account.openOrders.size() >= 16) {
+            return hasFewerLevelsThan(MAX_PRICE_LEVELS / 2);
+        }
+        return hasFewerLevelsThan(MAX_PRICE_LEVELS)
+                || order.market.computeLevels(order.side).containsKey(priceTicks);
+    }
+
+    private boolean hasFewerLevelsThan(int levelCount) {
+        return state.openOrders.size() < levelCount
                 || state.markets.values().stream()
                                 .mapToLong(market -> (long)
                                                 market.computeLevels(Side.BUY).size()
                                         + market.computeLevels(Side.SELL).size())
                                 .sum()
-                        < MAX_PRICE_LEVELS;
+                        < levelCount;
     }
 
     private Order selectOrder(Account account, long orderId, String clientOrderId) {
@@ -295,8 +302,9 @@ final class OrderEntry {
                 .filter(order -> order.status == OrderStatus.UNTRIGGERED
                         && order.market.isLive(state.steadyMs)
                         && order.isTriggerReached())
-.filter(order -> state.unconfirmedStep.stepMs == 0 || registry.findLapseReason(order).isEmpty())
-.sorted(Comparator.<Order>comparingInt(order -> order.market.id)
+                .filter(order -> state.unconfirmedStep.stepMs == 0
+                        || registry.findLapseReason(order).isEmpty())
+                .sorted(Comparator.<Order>comparingInt(order -> order.market.id)
                         .thenComparing(order -> order.triggerKind)
                         .thenComparingLong(order -> -Math.abs(order.market.markTicks - order.triggerPriceTicks)))
                 .toList();

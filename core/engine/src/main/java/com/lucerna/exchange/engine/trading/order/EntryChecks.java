@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.order;
 import static com.lucerna.exchange.engine.memory.Table.NO_RECORD;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.engine.state.AccountRecord;
 import com.lucerna.exchange.engine.state.Accounts;
 import com.lucerna.exchange.engine.state.BookSide;
 import com.lucerna.exchange.engine.state.EngineLimits;
@@ -50,7 +51,8 @@ public final class EntryChecks {
         if (code != ResultCode.OK) {
             return code;
         }
-        if (markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
+        if ((markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
+                        || exceedsReservedOrders(request.accountId))
                 && OrderRecord.canRest(request.attributes)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
@@ -80,6 +82,14 @@ public final class EntryChecks {
         return margin.hasPositiveEquity(accounts.getAccount(accountId))
                 ? ResultCode.OK
                 : ResultCode.INSUFFICIENT_MARGIN;
+    }
+
+    /** It applies to existing levels too, or an account could keep open the levels that a smaller one opens for it. */
+    private boolean exceedsReservedOrders(int accountId) {
+        return markets.areSharedLevelsUsed()
+                && state.hasRules(RulesVersion.V4)
+                && AccountRecord.OPEN_ORDER_COUNT.get(accounts.getAccount(accountId))
+                        >= EngineLimits.RESERVED_OPEN_ORDERS;
     }
 
     /** From rules version 4 only an order that can trade counts. The matcher removes the others. */
