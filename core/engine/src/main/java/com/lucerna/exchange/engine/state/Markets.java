@@ -96,8 +96,11 @@ public final class Markets {
 
     public void setMode(Market market, MarketMode mode) {
         market.prepareWrite();
+        boolean wasSettling = market.hasMode(MarketMode.SETTLING);
         MarketRecord.MODE.set(market.record, mode.value());
-        listSettlingMarkets();
+        if (wasSettling || mode == MarketMode.SETTLING) {
+            listSettlingMarkets();
+        }
         allLiveUntilMs = UNKNOWN_TIME;
     }
 
@@ -193,10 +196,10 @@ public final class Markets {
     }
 
     public boolean areSharedLevelsUsed() {
-return levelPages.getLevelCount() >= EngineLimits.MAX_SHARED_PRICE_LEVELS;
-}
+        return levelPages.getLevelCount() >= EngineLimits.MAX_SHARED_PRICE_LEVELS;
+    }
 
-/** Prefetches the cache line of a level of any book. */
+    /** Prefetches the cache line of a level of any book. */
     public void prefetchLevel(int levelId) {
         Prefetcher.touchField(levelPages.getLevel(levelId), LevelPages.TOTAL_LOTS);
     }
