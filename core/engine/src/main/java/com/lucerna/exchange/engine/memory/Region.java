@@ -15,6 +15,8 @@ public final class Region implements AutoCloseable {
     private static final long MAX_HEADROOM_BYTES = 32 << 20;
     /** A table that is addressed by id can have holes, which are populated only this close to its end. */
     private static final long MAX_BACKLOG_BYTES = 256 << 20;
+    /** A region whose used part is this many times its occupied part is not populated. */
+    private static final long MAX_SPARSITY = 4;
 
     private final String name;
     private final long capacityBytes;
@@ -23,6 +25,7 @@ public final class Region implements AutoCloseable {
     private final long address;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong populatedBytes = new AtomicLong();
+    private final AtomicLong occupiedBytes = new AtomicLong(Long.MAX_VALUE);
 
     public Region(String name, long capacityBytes) {
         this.name = name;
@@ -40,6 +43,16 @@ public final class Region implements AutoCloseable {
 
     public long getUsedBytes() {
         return usedBytes.getOpaque();
+    }
+
+    /** For a region that is addressed by id: declares how much of the used part is no hole. Only the owning thread may call it. */
+    public void setOccupiedBytes(long byteCount) {
+        occupiedBytes.setOpaque(byteCount);
+    }
+
+    /** Returns the used bytes without the holes. */
+    long getOccupiedBytes() {
+        return Math.min(getUsedBytes(), occupiedBytes.getOpaque());
     }
 
     /** Declares that the first {@code byteCount} bytes are in use. Only the owning thread may call it. */
@@ -66,6 +79,10 @@ public final class Region implements AutoCloseable {
      */
     boolean populateAhead(long minBytes, long minHeadroomBytes) {
         long used = getUsedBytes();
+        if (used / MAX_SPARSITY > getOccupiedBytes() + SMALL_PAGE_PREFIX_BYTES) {
+            // The end of such a region does not predict its next use.
+            return false;
+        }
         long headroom = Math.clamp(Math.max(4 * used, minHeadroomBytes), MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
         long target = Math.min(Math.max(used + headroom, minBytes), capacityBytes) & -PAGE_BYTES;
         long claimed = populatedBytes.get();

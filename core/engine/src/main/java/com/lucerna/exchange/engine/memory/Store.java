@@ -142,7 +142,7 @@ public final class Store {
             int populatedCount = 0;
             long usedBytes = 0;
             for (int i = 0; i < regions.size(); i++) {
-                usedBytes += regions.get(i).getUsedBytes();
+                usedBytes += regions.get(i).getOccupiedBytes();
             }
             for (int i = 0; i < regions.size(); i++) {
                 populatedCount += regions.get(i).populateAhead(0, usedBytes / HEADROOM_DIVISOR) ? 1 : 0;

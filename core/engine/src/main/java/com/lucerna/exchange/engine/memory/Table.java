@@ -75,9 +75,14 @@ public final class Table {
         return indexLimit;
     }
 
-    /** Like {@link #getIndexLimit()}, but any thread may call it. */
+    /** Returns {@link #getIndexLimit()} less the unused ids. Any thread may call it. */
     long countUsedRecords() {
-        return records.getUsedBytes() >>> recordShift;
+        return records.getOccupiedBytes() >>> recordShift;
+    }
+
+    /** For a table that is addressed by id: declares how many ids are in use, so that no memory is prepared for the others. */
+    public void setClaimedCount(int recordCount) {
+        records.setOccupiedBytes((recordCount + 1L) << recordShift);
     }
 
     public int getRecordCount() {

@@ -68,6 +68,11 @@ public final class Accounts {
 
     /** Returns the writable record of a valid id, and creates the account if it does not exist. */
     public long claimAccount(int accountId) {
+        if (!hasAccount(accountId)) {
+            // These precede the growth, which another thread would otherwise take for dense.
+            table.setClaimedCount(accountCount + 1);
+            directories.setOccupiedBytes((accountCount + 1) * DIRECTORY_BYTES);
+        }
         long account = table.claimRecord(accountId + 1);
         if (AccountRecord.EXISTS.get(account) == 0) {
             AccountRecord.EXISTS.set(account, 1);

@@ -35,6 +35,7 @@ public final class Sessions {
 
     /** Creates a key with a valid id that is not in use, and returns its writable record. */
     public long createKey(int keyId, int accountId, int scopes) {
+        keys.setClaimedCount(keyCount + 1);
         long key = keys.claimRecord(keyId);
         KeyRecord.KEY_ID.set(key, keyId);
         KeyRecord.ACCOUNT_ID.set(key, accountId);

@@ -1,0 +1,31 @@
+package com.lucerna.exchange.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.reference.driver.ExchangeDriver;
+import com.lucerna.exchange.reference.driver.ProductionExecutor;
+import com.lucerna.exchange.reference.driver.TestGenesis;
+import org.junit.jupiter.api.Test;
+
+/** The memory that the engine faults in ahead of its use follows the number of accounts, and not their ids. */
+final class SparseIdMemoryTest {
+    private static final int MAX_ID = (1 << 22) - 1;
+
+    @Test
+    void highestIdsPopulateNoMoreMemoryThanLowOnes() {
+        assertThat(countPopulatedRanges(MAX_ID)).isLessThanOrEqualTo(countPopulatedRanges(2));
+    }
+
+    /** Each range is at most one huge page. */
+    private static int countPopulatedRanges(int accountId) {
+        var executor = new ProductionExecutor(TestGenesis.GENESIS, TestGenesis.VERIFIER);
+        try (var driver = new ExchangeDriver(executor)) {
+            driver.createTrader(accountId, 1);
+            int rangeCount = 0;
+            for (int count; (count = executor.getEngine().maintainMemory()) > 0; ) {
+                rangeCount += count;
+            }
+            return rangeCount;
+        }
+    }
+}
