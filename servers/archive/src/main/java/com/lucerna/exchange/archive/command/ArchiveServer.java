@@ -63,6 +63,7 @@ final class ArchiveServer {
     private final AgentLoop snapshotLoop = new AgentLoop("snapshot-copier").setMaxBlockNs(LOOP_BLOCK_NS);
     private final AgentLoop indexLoop = new AgentLoop("history-indexer").setMaxBlockNs(LOOP_BLOCK_NS);
     private final AgentLoop serverLoop = new AgentLoop("history-server").setMaxBlockNs(LOOP_BLOCK_NS);
+    private final IndexStore store;
     private final HistoryIndexer indexer;
     private final List<PeriodicTask> tasks;
     private final HistoryServer historyServer;
@@ -103,7 +104,7 @@ final class ArchiveServer {
                 indexLoop::wake);
         snapshotCopier = new SnapshotCopier(
                 catalog, log, clusters, snapshotLoop.createNetwork(credentials), clock, settings, expiryTimeSupplier);
-        var store = new IndexStore(
+        store = new IndexStore(
                 directory.getIndexDirectory(),
                 new IndexCheckpoints(directory.getIndexCheckpointDirectory(), RulesVersion.CURRENT),
                 settings.retentionDays());
@@ -221,6 +222,7 @@ final class ArchiveServer {
     private List<String> listAlarms() {
         List<String> alarms = new ArrayList<>(catalog.listDefects());
         snapshotCopier.findAlarm().ifPresent(alarms::add);
+        store.findAlarm().ifPresent(alarms::add);
         indexer.findAlarm().ifPresent(alarms::add);
         tasks.forEach(task -> task.findAlarm().ifPresent(alarms::add));
         if (getIndexLagMs() >= MAX_LAG_MS) {

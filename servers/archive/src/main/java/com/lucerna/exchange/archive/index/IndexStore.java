@@ -10,6 +10,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
@@ -56,6 +57,7 @@ public final class IndexStore implements AutoCloseable {
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     private TtlDB database;
+    private volatile @Nullable String alarm;
 
     private interface DatabaseAction {
         void runAction() throws IOException, RocksDBException;
@@ -162,13 +164,25 @@ public final class IndexStore implements AutoCloseable {
             database.close();
             IndexCheckpoints.deleteDatabase(databaseDirectory);
             database = openDatabase();
+            alarm = null;
         });
     }
 
     /** Returns the rows as of now. */
     public IndexView openView() {
         acquireLock(lock.readLock());
-        return new IndexView(database, lock.readLock());
+        return new IndexView(database, lock.readLock(), this::recordReadFailure);
+    }
+
+    /** Describes the last failed read. It stays until a rebuild or a restart, because other reads may avoid a damaged file. */
+    public Optional<String> findAlarm() {
+        return Optional.ofNullable(alarm);
+    }
+
+    private IllegalStateException recordReadFailure(RocksDBException cause) {
+        alarm = "The index cannot be read. If it is damaged, stop the archive and delete directory="
+                + databaseDirectory.getParent() + ": " + cause.getMessage();
+        return createFailure(cause);
     }
 
     private void runLocked(Lock heldLock, DatabaseAction action) {
@@ -192,7 +206,7 @@ public final class IndexStore implements AutoCloseable {
         }
     }
 
-    static IllegalStateException createFailure(Exception cause) {
+    private static IllegalStateException createFailure(Exception cause) {
         return new IllegalStateException("the history index failed: " + cause.getMessage(), cause);
     }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class IndexView implements AutoCloseable {
     private final RocksDB database;
     private final org.rocksdb.Snapshot snapshot;
     private final Lock heldLock;
+    private final Function<RocksDBException, RuntimeException> failureHandler;
 
     /** The last cursor of {@link #findNearestRow}. A page of orders seeks once for each row, in one partition. */
     private @Nullable Cursor seekCursor;
@@ -30,7 +32,8 @@ public final class IndexView implements AutoCloseable {
     private record SeekKey(RowKey partitionStart, boolean isDescending) {}
 
     /** {@link #close} releases {@code heldLock}. */
-    IndexView(RocksDB database, Lock heldLock) {
+    IndexView(RocksDB database, Lock heldLock, Function<RocksDBException, RuntimeException> failureHandler) {
+        this.failureHandler = failureHandler;
         this.heldLock = heldLock;
         this.database = database;
         snapshot = database.getSnapshot();
@@ -40,7 +43,7 @@ public final class IndexView implements AutoCloseable {
         try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
             return Optional.ofNullable(database.get(options, key.encodeKey())).map(value -> Row.decodeRow(key, value));
         } catch (RocksDBException e) {
-            throw IndexStore.createFailure(e);
+            throw failureHandler.apply(e);
         }
     }
 
@@ -142,7 +145,7 @@ public final class IndexView implements AutoCloseable {
                 iterator.status();
                 return null;
             } catch (RocksDBException e) {
-                throw IndexStore.createFailure(e);
+                throw failureHandler.apply(e);
             }
         }
 

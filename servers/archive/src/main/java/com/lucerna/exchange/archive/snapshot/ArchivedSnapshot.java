@@ -14,9 +14,11 @@ import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.snapshot.format.ChunkDescriptor;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotManifest;
 import com.lucerna.exchange.operator.snapshot.format.StateDecoder;
+import com.lucerna.exchange.operator.state.ClusterChunk;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,6 +35,10 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
 
     private static final String TAG = "lucerna.archived-snapshot.v1";
 
+    private interface ContentReader<T> {
+        T readContent(ArchivedSnapshot snapshot, SnapshotManifest manifest, InputStream chunks) throws IOException;
+    }
+
     static byte[] encodePrefix(CheckpointCertificate certificate, long timeMs, SnapshotManifest manifest) {
         var header = new CanonicalWriter();
         certificate.writeTo(header.writeString(TAG));
@@ -48,15 +54,43 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
                 .array();
     }
 
+    /**
+     * Reads the certificate and the time. The header has no checksum, and the retention deletes files by its time and
+     * position, so both are compared with the manifest and the first chunk.
+     */
     static ArchivedSnapshot readHeader(Path file) {
-        try (var input = new DataInputStream(Files.newInputStream(file))) {
+        return readFile(file, (snapshot, manifest, chunks) -> {
+            ChunkDescriptor first = manifest.chunks().getFirst();
+            var buffer = new ExpandableArrayBuffer(first.length());
+            snapshot.readChunk(chunks, first, buffer);
+            if (ClusterChunk.decode(buffer, 0, first.length()).copyState().getTimeMs() != snapshot.timeMs()) {
+                throw new DamagedArchiveException(file, "timeMs=" + snapshot.timeMs() + " is not that of its state");
+            }
+            return snapshot;
+        });
+    }
+
+    private static <T> T readFile(Path file, ContentReader<T> reader) {
+        try (var input = new DataInputStream(Files.newInputStream(file));
+                var chunks = new ZstdInputStreamNoFinalizer(input)) {
             CanonicalReader header = readSection(input);
             header.readTag(TAG);
-            return new ArchivedSnapshot(file, CheckpointCertificate.readFrom(header), header.readLong());
+            var snapshot = new ArchivedSnapshot(file, CheckpointCertificate.readFrom(header), header.readLong());
+            SnapshotManifest manifest = SnapshotManifest.readFrom(readSection(input));
+            if (!manifest.getCheckpoint().equals(snapshot.getCheckpoint())) {
+                throw new DamagedArchiveException(file, "its manifest and its certificate differ");
+            }
+            return reader.readContent(snapshot, manifest, chunks);
         } catch (EOFException | ZstdIOException | NoSuchFileException | IllegalArgumentException e) {
             throw new DamagedArchiveException(file, e.toString());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read file=" + file, e);
+        }
+    }
+
+    private void readChunk(InputStream chunks, ChunkDescriptor chunk, ExpandableArrayBuffer target) throws IOException {
+        if (chunks.readNBytes(target.byteArray(), 0, chunk.length()) < chunk.length() || !chunk.verifyChunk(target)) {
+            throw new DamagedArchiveException(file, "the chunk with hash=" + chunk.hash() + " is invalid");
         }
     }
 
@@ -78,28 +112,19 @@ public record ArchivedSnapshot(Path file, CheckpointCertificate certificate, lon
      * @throws DamagedArchiveException if a check fails
      */
     public RestoredEpoch loadState() {
-        try (var input = new DataInputStream(Files.newInputStream(file));
-                var chunks = new ZstdInputStreamNoFinalizer(input);
-                var decoder = new StateDecoder(Engines.startRestore(
-                        OperatorNode.SIGNATURE_VERIFIER, getCheckpoint().rulesVersion()))) {
-            readSection(input);
-            SnapshotManifest manifest = SnapshotManifest.readFrom(readSection(input));
-            if (!manifest.getCheckpoint().equals(getCheckpoint())) {
-                throw new DamagedArchiveException(file, "its manifest and its certificate differ");
+        return readFile(file, (stored, manifest, chunks) -> {
+            if (!stored.getCheckpoint().equals(getCheckpoint())) {
+                throw new DamagedArchiveException(file, "its checkpoint has changed");
             }
-            var buffer = new ExpandableArrayBuffer(FrozenState.MAX_CHUNK_LENGTH);
-            for (ChunkDescriptor chunk : manifest.chunks()) {
-                if (chunks.readNBytes(buffer.byteArray(), 0, chunk.length()) < chunk.length()
-                        || !chunk.verifyChunk(buffer)) {
-                    throw new DamagedArchiveException(file, "the chunk with hash=" + chunk.hash() + " is invalid");
+            try (var decoder = new StateDecoder(Engines.startRestore(
+                    OperatorNode.SIGNATURE_VERIFIER, getCheckpoint().rulesVersion()))) {
+                var buffer = new ExpandableArrayBuffer(FrozenState.MAX_CHUNK_LENGTH);
+                for (ChunkDescriptor chunk : manifest.chunks()) {
+                    readChunk(chunks, chunk, buffer);
+                    decoder.addChunk(buffer, chunk.length());
                 }
-                decoder.addChunk(buffer, chunk.length());
+                return decoder.finishRestore(manifest.header().address());
             }
-            return decoder.finishRestore(manifest.header().address());
-        } catch (EOFException | ZstdIOException | NoSuchFileException | IllegalArgumentException e) {
-            throw new DamagedArchiveException(file, e.toString());
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read file=" + file, e);
-        }
+        });
     }
 }

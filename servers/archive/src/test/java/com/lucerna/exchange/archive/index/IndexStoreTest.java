@@ -1,0 +1,53 @@
+package com.lucerna.exchange.archive.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IndexStoreTest {
+    private static final RowKey KEY = new RowKey(Table.TRADES, RowKey.PUBLIC, 1, 1, 0);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void raisesAnAlarmFromAFailedReadUntilTheRebuild(boolean isScan) throws IOException {
+        try (IndexStore store = openStore()) {
+            store.writeRows(new RowBatch(List.of(new Row(KEY, 1))));
+            store.flushRows();
+        }
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("index/rows"), "*.sst");
+                FileChannel file = FileChannel.open(files.iterator().next(), StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(new byte[] {-1, -1, -1, -1}), 8);
+        }
+
+        try (IndexStore store = openStore()) {
+            assertThat(store.findAlarm()).isEmpty();
+            try (IndexView view = store.openView()) {
+                assertThatThrownBy(() -> (isScan ? view.findNearestRow(KEY, false) : view.findRow(KEY)).orElseThrow())
+                        .hasMessageContaining("the history index failed");
+            }
+            assertThat(store.findAlarm().orElseThrow()).contains("checksum", "directory=" + directory.resolve("index"));
+
+            store.resetRows();
+
+            assertThat(store.findAlarm()).isEmpty();
+        }
+    }
+
+    private IndexStore openStore() throws IOException {
+        return new IndexStore(directory.resolve("index"), new IndexCheckpoints(directory.resolve("checkpoints"), 2), 0);
+    }
+}
