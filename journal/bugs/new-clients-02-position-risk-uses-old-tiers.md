@@ -1,6 +1,6 @@
 # new-clients-02: `v3/positionRisk` uses outdated margin tiers
 
-State: open.
+State: fixed.
 
 Found by an independent model tester, on real processes.
 
@@ -10,6 +10,9 @@ true. `v2/positionRisk` was right.
 **Cause.** For version 3, `BalanceEndpoints.readAccount` loads only markets that are not cached, and combines their cached tiers with the
 engine's current margin. `v3/account` shares that code.
 
-**Fix.** No fix has been tried yet.
+**Fix.** Both versions read the markets for each call, unless the reply has no position. Every other use of the cache was checked: it reads only the
+symbol, the tick, the lot and the highest price, which are fixed at listing.
 
-**Test.** `MarketChangeTest.reportsPositionRiskWithTheCurrentMarginTiers` is an expected failure.
+**Cost.** One more read, which concurrent calls share.
+
+**Test.** `MarketChangeTest.reportsPositionRiskWithTheCurrentMarginTiers`.

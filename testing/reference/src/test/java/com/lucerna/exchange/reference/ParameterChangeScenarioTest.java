@@ -1,7 +1,9 @@
 package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -9,6 +11,8 @@ import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The basis and the funding rate stay within the margin that accounts hold when the administrator changes a market. */
 final class ParameterChangeScenarioTest extends ScenarioSupport {
@@ -63,6 +67,34 @@ final class ParameterChangeScenarioTest extends ScenarioSupport {
         takeSample();
         driver.advanceTime(3_598_000);
         assertThat(driver.queryMarket(1).fundingRatePpb()).isEqualTo(12_500);
+    }
+
+    /** Gateways and clients cache the market of a symbol, and compare symbols in any case. */
+    @ParameterizedTest
+    @CsvSource({
+        "4, 1, M1OLD, false",
+        "4, 1, m1, false",
+        "4, 2, m1, false",
+        "4, 1, M1, true",
+        "4, 2, M2, true",
+        "3, 1, M1OLD, true",
+        "3, 2, m1, true",
+        "3, 2, M1, false"
+    })
+    void symbolKeepsItsMarket(int rulesVersion, int marketId, String symbol, boolean isAccepted) {
+        executor.setRulesVersion(rulesVersion);
+        parameters.marketId = marketId;
+        parameters.symbol = symbol;
+
+        if (isAccepted) {
+            applyParameters();
+            executor.setRulesVersion(RulesVersion.V4);
+            applyParameters();
+            assertThat(driver.queryMarket(marketId).symbol()).isEqualTo(symbol);
+        } else {
+            assertThatThrownBy(this::applyParameters).hasMessageContaining("INVALID_PARAMETER");
+            assertThat(driver.queryMarket(1).symbol()).isEqualTo("M1");
+        }
     }
 
     private void setMarginRate(int initialMarginPpm) {

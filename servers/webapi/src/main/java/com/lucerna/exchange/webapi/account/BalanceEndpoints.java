@@ -60,12 +60,11 @@ public final class BalanceEndpoints {
                 .thenApplyAsync(view -> formatPositions(view, symbol, hasAllMarkets)));
     }
 
-    /** The marks of the markets that the account does not use take a read of their own. */
+    /** The margin tiers, and the marks of the markets that the account does not use, take a read of their own. */
     private CompletableFuture<AccountView> readAccount(WebAccount account, boolean hasAllMarkets) {
         return account.session.readAccount().thenCompose(state -> {
-            CompletableFuture<?> marketsRead = hasAllMarkets
-                    ? catalog.readMarkets()
-                    : catalog.loadMarkets(state.positions().stream().mapToInt(AccountState.Position::marketId));
+            CompletableFuture<?> marketsRead =
+                    hasAllMarkets || !state.positions().isEmpty() ? catalog.readMarkets() : CompletableFuture.allOf();
             return marketsRead.thenApply(_ -> new AccountView(state, catalog.getMarketsById()));
         });
     }

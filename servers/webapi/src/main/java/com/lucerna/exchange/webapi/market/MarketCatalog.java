@@ -13,14 +13,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The listed markets, cached. A symbol's id, tick and lot never change, so a stale entry converts correctly. */
+/**
+ * The listed markets, cached. A market's symbol, tick, lot and highest price are fixed, so a stale entry converts
+ * correctly. A reply that depends on any other field needs {@link #readMarkets}.
+ */
 public final class MarketCatalog {
+    /** Rules before version 4 can rename a market. This bounds the time for which its old symbol selects it. */
+    private static final long REFRESH_PERIOD_MS = 1_000;
+
+    private final AsyncSession session;
     private final Map<String, Market> marketsBySymbol = new HashMap<>();
     private Map<Integer, Market> marketsById = Map.of();
     private final SharedRead<List<Market>> marketsRead;
 
     public MarketCatalog(AsyncSession session) {
         marketsRead = new SharedRead<>(() -> session.readMarkets().thenApply(this::storeMarkets));
+        this.session = session;
+        session.scheduleTask(REFRESH_PERIOD_MS, this::refreshMarkets);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The next period repeats a failed read.
+    private void refreshMarkets() {
+        session.scheduleTask(REFRESH_PERIOD_MS, this::refreshMarkets);
+        if (!marketsById.isEmpty()) {
+            readMarkets();
+        }
     }
 
     /** Reads all markets, linearizably. */
@@ -59,7 +76,7 @@ public final class MarketCatalog {
     }
 
     public Market getMarket(String symbol) {
-        Market market = marketsBySymbol.get(toKey(symbol));
+        Market market = marketsBySymbol.getOrDefault(symbol, marketsBySymbol.get(toKey(symbol)));
         if (market == null) {
             throw new ApiException(ApiException.BAD_SYMBOL, "Invalid symbol.");
         }
@@ -76,6 +93,8 @@ public final class MarketCatalog {
         for (Market market : markets) {
             marketsBySymbol.put(toKey(market.getSymbol()), market);
         }
+        // Rules before version 4 allow symbols that differ only in case.
+        markets.forEach(market -> marketsBySymbol.put(market.getSymbol(), market));
         marketsById = markets.stream().collect(Collectors.toUnmodifiableMap(Market::getId, market -> market));
         return markets;
     }

@@ -3,7 +3,6 @@ package com.lucerna.exchange.webapi.server;
 import static com.lucerna.exchange.webapi.server.WebFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.AccountReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -14,6 +13,8 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ class MarketChangeTest {
     @AutoClose
     private final WebFixture fixture = new WebFixture();
 
+    private final Semaphore marketReads = new Semaphore(0);
     private TestConnection connection;
 
     @BeforeEach
@@ -52,20 +54,36 @@ class MarketChangeTest {
         assertThat(fixture.shard.orders.effects).containsExactly("place a", "place b", "cancel all");
     }
 
+    /** Only rules before version 4 can rename a market. No call of this test reads the markets before the order. */
     @Test
-    @ExpectedFailure(bug = "new-clients-01", message = "open orders of the renamed market")
-    void placesAnOrderInTheMarketThatNowHasTheSymbol() throws IOException {
+    void placesAnOrderInTheMarketThatNowHasTheSymbol() throws Exception {
         setMarkets(500_000, "M1OLD", "M1");
+        // The second read starts after the reply to the first is stored.
+        marketReads.drainPermits();
+        assertThat(marketReads.tryAcquire(2, 60, TimeUnit.SECONDS))
+                .as("periodic reads of the markets")
+                .isTrue();
 
         sendCall("POST", "v1/order", ORDER + "a");
 
         assertThat(sendCall("GET", "v1/openOrders", "symbol=M1OLD").findValuesAsString("clientOrderId"))
                 .as("open orders of the renamed market")
                 .isEmpty();
+        assertThat(sendCall("GET", "v1/openOrders", "symbol=M1").findValuesAsString("clientOrderId"))
+                .containsExactly("a");
     }
 
     @Test
-    @ExpectedFailure(bug = "new-clients-02", message = "leverage after the change of tiers")
+    void prefersTheSymbolInTheSameCase() throws IOException {
+        setMarkets(500_000, "M1", "m1");
+
+        for (String symbol : List.of("M1", "m1")) {
+            assertThat(sendCall("GET", "v1/commissionRate", "symbol=" + symbol).findValuesAsString("symbol"))
+                    .containsExactly(symbol);
+        }
+    }
+
+    @Test
     void reportsPositionRiskWithTheCurrentMarginTiers() throws IOException {
         fixture.reads.handlersByTemplateId.put(AccountQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
             AccountReplyEncoder account = writer.begin(new AccountReplyEncoder())
@@ -93,6 +111,7 @@ class MarketChangeTest {
     /** Lists {@code symbols} with market ids from 1, each with one margin tier. */
     private void setMarkets(int initialMarginPpm, String... symbols) {
         fixture.reads.handlersByTemplateId.put(MarketsQueryDecoder.TEMPLATE_ID, (_, _, writer) -> {
+            marketReads.release();
             MarketsReplyEncoder reply = writer.begin(new MarketsReplyEncoder());
             MarketsReplyEncoder.MarketsEncoder markets = reply.marketsCount(symbols.length);
             for (int index = 0; index < symbols.length; index++) {

@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyEncoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
@@ -158,6 +159,11 @@ final class ScriptedOrders {
             var query = wrapDecoder(new OrderQueryDecoder(), frame, offset);
             selected =
                     findOrder(query.orderId(), query.clientOrderId()).stream().toList();
+        } else {
+            int marketId = wrapDecoder(new OrdersQueryDecoder(), frame, offset).marketId();
+            selected = selected.stream()
+                    .filter(order -> marketId == 0 || order.marketId == marketId)
+                    .toList();
         }
         OrdersReplyEncoder reply = writer.begin(new OrdersReplyEncoder());
         OrdersReplyEncoder.OrdersEncoder rows = reply.ordersCount(selected.size());

@@ -177,6 +177,15 @@ final class Administration {
                         && state.markets.values().stream()
                                 .noneMatch(other -> other.id != parameters.marketId
                                         && other.parameters.symbol.equals(parameters.symbol)));
+        if (state.hasRules(RulesVersion.V4)) {
+            Market listed = state.markets.get(parameters.marketId);
+            checkField(
+                    SetMarketDecoder.symbolId(),
+                    listed != null
+                            ? listed.parameters.symbol.equals(parameters.symbol)
+                            : state.markets.values().stream()
+                                    .noneMatch(other -> other.parameters.symbol.equalsIgnoreCase(parameters.symbol)));
+        }
         BigInteger[] unitAndRemainder =
                 multiply(parameters.tickSizeNanos, parameters.lotSizeNanos).divideAndRemainder(BigInteger.TEN.pow(12));
         checkField(

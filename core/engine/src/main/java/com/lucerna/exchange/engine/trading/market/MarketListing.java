@@ -3,6 +3,7 @@ package com.lucerna.exchange.engine.trading.market;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkField;
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkRange;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.state.Arithmetic;
 import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
@@ -11,6 +12,7 @@ import com.lucerna.exchange.engine.state.MarketRecord;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder;
 import com.lucerna.exchange.protocol.sbe.SetMarketDecoder.TiersDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ public final class MarketListing {
         checkTiers(command.tiers());
         checkField(SetMarketDecoder.symbolId(), isAvailableSymbol(symbol, command.marketId()));
         Market market = state.markets.findMarket(command.marketId());
+        checkField(
+                SetMarketDecoder.symbolId(),
+                !state.hasRules(RulesVersion.V4) || keepsSymbolsUnambiguous(symbol, market));
         int maxPriceTicks = selectMaxPrice(command, market);
         if (market == null) {
             long record = state.markets.table.allocateRecord();
@@ -86,6 +91,17 @@ public final class MarketListing {
                 1,
                 limitTicks);
         return (int) maxPriceTicks;
+    }
+
+    /** Gateways and clients cache the market of a symbol and compare symbols in any case, so it must never change. */
+    private boolean keepsSymbolsUnambiguous(byte[] symbol, @Nullable Market market) {
+        if (market != null) {
+            return Arrays.equals(symbol, MarketRecord.SYMBOL.get(market.record));
+        }
+        var text = new String(symbol, StandardCharsets.US_ASCII);
+        return Arrays.stream(state.markets.getListedMarkets())
+                .noneMatch(other -> text.equalsIgnoreCase(
+                        new String(MarketRecord.SYMBOL.get(other.record), StandardCharsets.US_ASCII)));
     }
 
     private boolean isAvailableSymbol(byte[] symbol, int marketId) {
