@@ -13,25 +13,34 @@ import java.util.function.LongSupplier;
  * @param damagedIndexSupplier returns 0, or the committed index through which the log must be pruned
  */
 public record OperatorLog(RaftLog entries, LogSpace space, LongSupplier damagedIndexSupplier) {
+    private static final LogSettings SMALLEST_SETTINGS =
+            LogSettings.createSmall(Sequencer.MAX_ENTRY_BYTES, Long.MAX_VALUE);
+
     /**
      * Returns {@code settings} with {@code max_payload_bytes} and {@code cache_bytes} raised to what the largest entry of any
      * leader needs. Throws a {@link UserInputException} if a segment cannot hold that entry.
      */
     public static LogSettings fitLargestEntry(LogSettings settings) {
-        if (settings.maxPayloadBytes() >= Sequencer.MAX_ENTRY_BYTES) {
-            return settings;
-        }
-        LogSettings smallest = LogSettings.createSmall(Sequencer.MAX_ENTRY_BYTES, Long.MAX_VALUE);
-        if (settings.segmentBytes() < smallest.segmentBytes()) {
+        LogSettings raised = raiseLimits(settings);
+        if (raised.maxPayloadBytes() < Sequencer.MAX_ENTRY_BYTES) {
             throw new UserInputException("segment_bytes=" + settings.segmentBytes()
-                    + " in [log] cannot hold the largest entry; expected at least " + smallest.segmentBytes());
+                    + " in [log] cannot hold the largest entry; expected at least " + SMALLEST_SETTINGS.segmentBytes());
+        }
+        return raised;
+    }
+
+    /** As {@link #fitLargestEntry}, but returns smaller segments unchanged: an offline command may need no large entry. */
+    public static LogSettings raiseLimits(LogSettings settings) {
+        if (settings.maxPayloadBytes() >= Sequencer.MAX_ENTRY_BYTES
+                || settings.segmentBytes() < SMALLEST_SETTINGS.segmentBytes()) {
+            return settings;
         }
         return new LogSettings(
                 settings.segmentBytes(),
                 settings.maxBytes(),
                 settings.preallocatedBytes(),
-                Math.max(settings.cacheBytes(), smallest.cacheBytes()),
-                smallest.maxPayloadBytes());
+                Math.max(settings.cacheBytes(), SMALLEST_SETTINGS.cacheBytes()),
+                SMALLEST_SETTINGS.maxPayloadBytes());
     }
 
     /** Returns the {@code [log]} settings of {@code deployment}, after {@link #fitLargestEntry}. */

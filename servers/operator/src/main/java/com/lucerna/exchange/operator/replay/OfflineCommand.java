@@ -52,7 +52,8 @@ abstract class OfflineCommand implements Subcommand, Callable<Integer> {
 
     /** Returns the deployment's log settings without preallocation, which a running operator does by itself. */
     static LogSettings loadLogSettings(Deployment deployment) {
-        return OperatorLog.loadSettings(deployment).removePreallocation();
+        return OperatorLog.raiseLimits(deployment.loadSettings("log", LogSettings.class, LogSettings.DEFAULT))
+                .removePreallocation();
     }
 
     static void reportDamage(ReplaySource source, PrintWriter out) {
