@@ -1,19 +1,20 @@
 # console-01-to-09: The console and the demo mislead or fail after faults
 
-State: open.
+State: fixed.
 
-**Found by** an independent model tester, in Chromium against real servers. No fix has been tried yet.
+**Found by** an independent model tester, in Chromium against real servers.
 
-| Number | Symptom | Cause | Expected-failure test |
-| --- | --- | --- | --- |
-| 1 | The trade list lacks the trades that directly follow an outage, and is marked fresh | `MarketWatcher.closeClient` keeps the list, and the next client subscribes from the next event | None |
-| 2 | A trade that a restore discarded stays in the list | The same list outlives the connection | None |
-| 3 | The demo exits and deletes its exchange when its last market is halted or set to cancel-only | `ProbeOrder` throws unless its order opens | None |
-| 4 | A market that never had a price rejects orders, while the console and `cluster status` say that trading runs | `MarketState.hasStaleIndex` skips an index of 0, and `TradingStatus` reads only the mode | `ExchangeStatusTest.reportsAMarketWithoutAMarkPrice` |
-| 5 | A finished upgrade returns to `HANDED_OFF` for an epoch, and to `LOADING` when all operators are down | `UpgradeStatus` derives the stage only from the operators that answer now | `UpgradeStatusTest.doesNotReturnToLoadingWhenNoOperatorAnswers`, for `LOADING` |
-| 6 | After a switch of markets the trade list is empty, and marked fresh | A market is subscribed only once a page shows it | None |
-| 7 | An open page keeps the markets of an earlier exchange on the same port | `renderPage` keeps the selector's entries | None |
-| 8 | After the deployment is deleted and created again, a running console mixes both exchanges | It loads `lucerna.toml` once | None |
-| 9 | The load panels stay fresh without gateways; an abort without a leader shows no reason; an election briefly blames the network; `--port 70000` prints a stack trace | For the port: `ConsoleServer` catches only `IOException`. The others were not traced | `AdministratorCommandTest.consoleRefusesAnInvalidPortAsUserInput`, for the port |
+| Number | Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 1, 2 | The trade list lacks the trades after an outage, or keeps one that a restore discarded | The list outlived its subscription | It starts again with each subscription and each gap | `console.test.js`: "starts the list of trades again" |
+| 3 | The demo exits when its last market is halted | `ProbeOrder` threw unless its order opened | The probe skips a market that is closed to orders | `demo.test.js` |
+| 4 | A market that never had a price rejects orders while trading is said to run | Only the mode was read | An alarm names the market; trading is restricted if no open market has a price | `ExchangeStatusTest.reportsAMarketWithoutAMarkPrice` |
+| 5 | A finished upgrade returns to `HANDED_OFF`, and to `LOADING` when all operators are down | The stage came only from the operators that answer | A retired source means `COMPLETE`; the new stage `UNKNOWN` | `UpgradeStatusTest.isCompleteOnceTheOldClusterIsRetired`, `doesNotReturnToLoadingWhenNoOperatorAnswers` |
+| 6 | After a switch of markets the trade list is empty | A market is subscribed only once a page shows it | The heading names the list's start | `console.test.js`: "says where the list of trades starts" |
+| 7, 8 | The page or the console mixes two exchanges | Both kept what they had loaded | The server follows the directory's exchange id, and the page reloads when it changes | `console.test.js`: "shows only the new exchange" |
+| 9 | The load stays fresh without gateways | Its age was that of the attempt | It is that of the last answer | `console.test.js`: "marks the load as stale" |
+| 9 | An abort without a leader shows no reason | Only the leader's report was read | Any old operator's reason for that announcement counts | `UpgradeStatusTest.namesTheReasonOfAnAbortWhileTheOldClusterHasNoLeader` |
+| 9 | An election blames the network | Any lack of a leader did | Only once an operator reports that it is disconnected | `ExchangeStatusTest.blamesTheNetworkOnlyOnceAnOperatorIsDisconnected` |
+| 9 | `--port 70000` prints a stack trace | Only `IOException` was caught | It is an error message | `AdministratorCommandTest.consoleRefusesAnInvalidPortAsUserInput` |
 
-The findings without a test need a browser, the demo or a staged outage of real servers.
+**Cost.** `upgrade status` has one more stage. The console reads `lucerna.toml` for each request, and loses its last trades at a reconnection.

@@ -115,6 +115,8 @@ describe("the console", () => {
     await secondPage.close();
   });
 
+  addScenario("says where the list of trades starts", () => expectText("#trades-start", /^Trades since \S+$/));
+
   addScenario("keeps a whole digest selected while checkpoints arrive", async () => {
     const secondPage = await openConsole(browser, url, problems);
     const json = await waitUntil("two checkpoints are registered", async () => {
@@ -210,6 +212,24 @@ describe("the console", () => {
     await expectRunning();
   });
 
+  addScenario("starts the list of trades again after it may have missed some", async () => {
+    await expectText("[data-source=market]:not(.stale)", /ask 100\.00/);
+    await executeTrade("BTCUSDT");
+    await expectText("#trades", /100\.00 1\.000/);
+    await servers.killProcesses("gateway-0");
+    await expectText("[data-source=market].stale", /STALE.* 100\.00 1\.000/);
+    await startServers(["gateway-0"]);
+    await expectText("[data-source=market]:not(.stale)", /ask 100\.00/);
+    assert.equal(await readText(page, "#trades"), "");
+  });
+
+  addScenario("marks the load as stale while no gateway answers", async () => {
+    await servers.killProcesses("gateway-0");
+    await expectText("[data-source=load].stale", /STALE/);
+    await startServers(["gateway-0"]);
+    await expectRunning();
+  });
+
   addScenario("follows an upgrade, and names the standby in its alarms", async () => {
     await createCluster();
     assert.ok(servers.listNames().includes("operator-2-0"));
@@ -274,6 +294,19 @@ describe("the console", () => {
       await saveScreenshot(page, "console-down");
       servers.sendSignal("console", "SIGCONT");
     }
+  });
+
+  addScenario("shows only the new exchange after the directory is created again", async () => {
+    const nextUrl = await servers.startConsole();
+    const nextPage = await openConsole(browser, nextUrl, problems);
+    await waitForText(nextPage, "#market", /BTCUSDT/);
+    await servers.killProcesses(...servers.listNames());
+    removeDirectory(deployment.directory);
+    await deployment.run("init", "--base-port=0");
+    const [, exchangeId] = deployment.readFile("lucerna.toml").match(/exchange_id = ['"](.*)['"]/);
+    await waitForText(nextPage, "#exchange", new RegExp(exchangeId));
+    await waitForText(nextPage, "#market, #mark, #book, #trades, #checkpoints", /^$/);
+    await nextPage.close();
   });
 
   addScenario("has no script error, and loads nothing from another origin", () => assert.deepEqual(problems, []));

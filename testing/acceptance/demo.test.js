@@ -4,14 +4,22 @@ import { get } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { launchBrowser, openConsole } from "./browser.js";
-import { ROOT, createTemporaryDirectory, removeDirectory, runProgram, startDemo, waitUntil } from "./deployment.js";
+import {
+  Deployment,
+  ROOT,
+  createTemporaryDirectory,
+  removeDirectory,
+  runProgram,
+  startDemo,
+  waitUntil,
+} from "./deployment.js";
 
 async function runDemo(install, check) {
   const [installDirectory, workDirectory] = [createTemporaryDirectory(), createTemporaryDirectory()];
   try {
     await install(installDirectory);
     const demo = await startDemo(join(installDirectory, "bin", "lucerna"), workDirectory);
-    await check(demo.consoleUrl).finally(demo.stop);
+    await check(demo.consoleUrl, new Deployment(demo.deploymentDirectory)).finally(demo.stop);
   } finally {
     [installDirectory, workDirectory].forEach(removeDirectory);
   }
@@ -29,7 +37,7 @@ test("the archive trades, and its console shows the cluster", () =>
       const archive = (await runProgram(join(ROOT, "bin", "package"))).stdout.trim();
       await runProgram("tar", ["-xzf", archive, "--strip-components=1", "-C", directory]);
     },
-    async (url) => {
+    async (url, deployment) => {
       const browser = await launchBrowser();
       try {
         const problems = [];
@@ -48,6 +56,11 @@ test("the archive trades, and its console shows the cluster", () =>
         await page.locator("#book td", { hasText: "bid" }).first().waitFor();
         await page.locator("#trades td").first().waitFor();
         assert.equal(await page.locator("#operators tr").count(), 3);
+
+        await deployment.run("admin", "set-mode", "halted");
+        await page.locator("#headline", { hasText: "Trading has stopped" }).waitFor();
+        await deployment.run("admin", "set-mode", "open");
+        await page.locator("#headline", { hasText: "Trading is running" }).waitFor({ timeout: 60_000 });
         assert.deepEqual(problems, []);
       } finally {
         await browser.close();

@@ -79,7 +79,10 @@ export async function startDemo(command, directory) {
       },
       900_000,
     );
-    return { consoleUrl, stop };
+    const [, deploymentDirectory] = await waitUntil("the demo prints its directory", () =>
+      output.match(/LUCERNA_DIR=(\S+)/),
+    );
+    return { consoleUrl, deploymentDirectory, stop };
   } catch (error) {
     await stop();
     throw error;

@@ -1,5 +1,6 @@
 package com.lucerna.exchange.console;
 
+import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.settlement.RegistryJson;
@@ -11,6 +12,7 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,8 +44,9 @@ public final class ConsoleServer implements AutoCloseable {
 
     private final ExecutorService executor = Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().name("console-", 0).daemon().factory());
-    private final ExchangeMonitor monitor;
+    private final Path directory;
     private final HttpServer server;
+    private ExchangeMonitor monitor;
 
     /** Starts serving; {@code port} 0 picks a free one. */
     public ConsoleServer(LocalCluster cluster, int port) {
@@ -51,10 +54,11 @@ public final class ConsoleServer implements AutoCloseable {
         System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(CLIENT_TIMEOUT_S));
         try {
             server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-        } catch (IOException exception) {
+        } catch (IOException | IllegalArgumentException exception) {
             throw new UserInputException(
                     "cannot serve the console on port=" + port + ": " + exception.getMessage(), exception);
         }
+        directory = cluster.getDeployment().directory();
         monitor = new ExchangeMonitor(cluster);
         server.createContext("/", this::handleRequest);
         server.setExecutor(executor);
@@ -76,9 +80,9 @@ public final class ConsoleServer implements AutoCloseable {
                             .matches()) {
                 exchange.sendResponseHeaders(HttpURLConnection.HTTP_FORBIDDEN, -1);
             } else if (path.equals("api/cluster")) {
-                sendJson(exchange, monitor.describeExchange());
+                sendJson(exchange, refreshMonitor().describeExchange());
             } else if (marketPath.matches()) {
-                sendJson(exchange, monitor.describeMarket(Integer.parseInt(marketPath.group(1))));
+                sendJson(exchange, refreshMonitor().describeMarket(Integer.parseInt(marketPath.group(1))));
             } else if (CONTENT_TYPES.containsKey(fileName)) {
                 try (InputStream file = ConsoleServer.class.getResourceAsStream(fileName)) {
                     sendBody(exchange, CONTENT_TYPES.get(fileName), file.readAllBytes());
@@ -87,6 +91,21 @@ public final class ConsoleServer implements AutoCloseable {
                 exchange.sendResponseHeaders(HttpURLConnection.HTTP_NOT_FOUND, -1);
             }
         }
+    }
+
+    /** Returns the monitor of the exchange that the directory holds now, or held last. */
+    private synchronized ExchangeMonitor refreshMonitor() {
+        try {
+            Deployment deployment = Deployment.load(directory);
+            if (!deployment.exchange().exchangeId().equals(monitor.getExchangeId()) && !executor.isShutdown()) {
+                ExchangeMonitor previous = monitor;
+                monitor = new ExchangeMonitor(new LocalCluster(deployment, /* isDetached= */ true));
+                previous.close();
+            }
+        } catch (UserInputException _) {
+            // The deployment is deleted or incomplete, and the monitor's data become stale.
+        }
+        return monitor;
     }
 
     private static void sendJson(HttpExchange exchange, ObjectNode document) throws IOException {
@@ -103,7 +122,7 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         server.stop(0);
         executor.shutdownNow();
         monitor.close();

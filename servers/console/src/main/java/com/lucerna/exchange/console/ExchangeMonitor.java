@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,6 +35,7 @@ final class ExchangeMonitor implements AutoCloseable {
     private final Map<Node, Reading<JsonNode>> lastStatuses = new ConcurrentHashMap<>();
     private final LoadHistory history = new LoadHistory();
     private final LocalCluster cluster;
+    private volatile @Nullable Reading<Integer> answeredGatewayCount;
     private final MarketWatcher marketWatcher;
     private final Poller<ClusterReport> servers;
     private final Poller<RegistryData> registry;
@@ -69,22 +71,33 @@ final class ExchangeMonitor implements AutoCloseable {
         Map<String, String> metrics = new HashMap<>();
         long timeMs = System.currentTimeMillis();
         replies.forEach((name, reply) -> reply.join().ifPresent(text -> metrics.put(name, text)));
+        if (!metrics.isEmpty()) {
+            answeredGatewayCount = new Reading<>(metrics.size());
+        }
         history.addSample(timeMs, metrics);
         return history.listSamples();
+    }
+
+    String getExchangeId() {
+        return cluster.getDeployment().exchange().exchangeId();
     }
 
     /** Returns the page's data. A source that has never answered has no property. */
     ObjectNode describeExchange() {
         ObjectNode document = RegistryJson.MAPPER
                 .createObjectNode()
-                .put("exchangeId", cluster.getDeployment().exchange().exchangeId())
+                .put("exchangeId", getExchangeId())
                 .put("maxAgeMs", Reading.MAX_AGE_MS);
         servers.findReading().ifPresent(reading -> addStatus(addSection(document, "status", reading), reading.value()));
         registry.findReading()
                 .ifPresent(reading -> addSection(document, "registry", reading)
                         .putPOJO("checkpoints", reading.value().checkpoints().reversed()));
-        load.findReading()
-                .ifPresent(reading -> addSection(document, "load", reading).putPOJO("samples", reading.value()));
+        Reading<Integer> lastAnswer = answeredGatewayCount;
+        if (lastAnswer != null) {
+            load.findReading()
+                    .ifPresent(
+                            reading -> addSection(document, "load", lastAnswer).putPOJO("samples", reading.value()));
+        }
         markets.findReading().stream()
                 .flatMap(reading -> reading.value().markets().stream())
                 .forEach(market -> document.withArrayProperty("markets")

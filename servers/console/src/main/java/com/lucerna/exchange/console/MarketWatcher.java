@@ -43,6 +43,14 @@ final class MarketWatcher implements SessionListener {
         final Deque<Trade> trades = new ConcurrentLinkedDeque<>();
         volatile long lastRequestNs = System.nanoTime();
         volatile @Nullable Reading<ObjectNode> view;
+
+        /** The time from which {@link #trades} has no gap. */
+        volatile long tradesStartTimeMs = System.currentTimeMillis();
+
+        void restartTrades() {
+            trades.clear();
+            tradesStartTimeMs = System.currentTimeMillis();
+        }
     }
 
     private final Map<Integer, WatchedMarket> watchedMarkets = new ConcurrentHashMap<>();
@@ -101,6 +109,7 @@ final class MarketWatcher implements SessionListener {
         Depth depth = connected.getDepth(marketId, LEVEL_COUNT);
         ObjectNode view = JsonNodeFactory.instance
                 .objectNode()
+                .put("tradesStartTimeMs", market.tradesStartTimeMs)
                 .put("mode", state.mode().name())
                 .put("mark", parameters.toPrice(state.markPriceTicks()).toPlainString());
         depth.bids().forEach(level -> addRow(view, "bids", parameters, level.priceTicks(), level.lots()));
@@ -131,6 +140,24 @@ final class MarketWatcher implements SessionListener {
                 market.trades.removeLast();
             }
             market.trades.addFirst(new Trade(event.timeMs(), event.takerSide(), event.priceTicks(), event.lots()));
+        }
+    }
+
+    /** After a reconnection the exchange may have been restored, which discards trades. */
+    @Override
+    public void onSubscription(FeedKind feed, int marketId, boolean isAccepted) {
+        restartTrades(marketId);
+    }
+
+    @Override
+    public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
+        restartTrades(marketId);
+    }
+
+    private void restartTrades(int marketId) {
+        WatchedMarket market = watchedMarkets.get(marketId);
+        if (market != null) {
+            market.restartTrades();
         }
     }
 

@@ -30,6 +30,8 @@ const getMarketPath = () => marketSelect.value && `api/markets/${marketSelect.va
  * @type {Map<string, {body: any, requestTimeMs: number}>} */
 const replies = new Map();
 let renderedSampleTimeMs = 0;
+/** Every panel holds data of this exchange, so the page reloads for another. */
+let renderedExchangeId = "";
 
 /** @param {number | null | undefined} value */
 const formatCount = (value) => (value == null ? "" : Math.round(value).toLocaleString("en-US"));
@@ -167,8 +169,9 @@ function renderCheckpoints(certificates) {
   );
 }
 
-/** @param {{mark?: string, mode?: string, asks?: any[], bids?: any[], trades?: any[]}} view */
-function renderMarket({ mark, mode, asks = [], bids = [], trades = [] }) {
+/** @param {{mark?: string, mode?: string, asks?: any[], bids?: any[], trades?: any[], tradesStartTimeMs?: number}} view */
+function renderMarket({ mark, mode, asks = [], bids = [], trades = [], tradesStartTimeMs }) {
+  setText(getElement("trades-start"), tradesStartTimeMs ? `Trades since ${formatTime(tradesStartTimeMs)}` : "Trades");
   setText(getElement("mark"), mark && `mark ${mark}, ${mode}`);
   renderRows("book", [
     ...asks.toReversed().map(({ price, quantity }) => ({ cells: ["ask", price, quantity], className: "bad" })),
@@ -192,6 +195,8 @@ function getReply(path) {
 function renderPage() {
   const { body, ageMs } = getReply("api/cluster");
   const { status, registry, load, maxAgeMs } = body;
+  if (renderedExchangeId && renderedExchangeId !== body.exchangeId) return location.reload();
+  renderedExchangeId = body.exchangeId;
   setText(getElement("exchange"), body.exchangeId);
   if (status?.ageMs + ageMs < maxAgeMs) {
     renderTrading(status.exchange);

@@ -8,6 +8,7 @@ import com.lucerna.exchange.loadgen.session.ClientSession;
 import com.lucerna.exchange.loadgen.session.ClientThread;
 import com.lucerna.exchange.loadgen.trading.OrderPages;
 import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class ProbeOrder {
         return orderId == 0 ? OrderTerms.CLOSED : OrderTerms.pack(false, market.getMaxPriceTicks(), 1);
     }
 
+    /** Yields false if the administrator has closed the market to orders. */
     CompletableFuture<Boolean> placeOrder() {
         var order = new OrderRequest()
                 .setLimit(market.marketId(), Side.SELL, market.getMaxPriceTicks(), 1)
@@ -44,6 +46,9 @@ final class ProbeOrder {
         // The feed is audited from just before time 0, and nothing is placed between then and time 0.
         boolean isInAuditedFeed = thread.getContext().clock().getRunNs() >= 0;
         return session.placeOrder(order).thenApply(result -> {
+            if (result.code() == ResultCode.MARKET_MODE) {
+                return false;
+            }
             if (result.status() != OrderStatus.OPEN) {
                 throw new IllegalStateException("A probe order ended as " + result);
             }

@@ -26,7 +26,10 @@ final class ServiceTraders {
         var probe = new ProbeOrder(thread, writer);
         return thread.createDelayUntil(0)
                 .thenCompose(_ -> Futures.repeatWhile(() -> probe.placeOrder()
-                        .thenCompose(_ -> {
+                        .thenCompose(isOpen -> {
+                            if (!isOpen) {
+                                return Futures.createCompleted();
+                            }
                             long orderId = probe.getOrderId();
                             return checkRead(reader, orderId, probe.getTerms())
                                     .thenCompose(_ -> probe.cancelOrder())

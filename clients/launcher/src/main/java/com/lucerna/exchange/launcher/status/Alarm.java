@@ -33,6 +33,10 @@ public record Alarm(String source, String message, boolean isOnTradingPath) {
                             market.parameters().symbol(),
                             "The index is stale, so liquidations and triggers are paused.",
                             true)));
+            markets.markets().stream()
+                    .filter(MarketReport::lacksMarkPrice)
+                    .forEach(market -> alarms.add(new Alarm(
+                            market.parameters().symbol(), "It has no price yet, so its orders are rejected.", true)));
         }
         alarms.sort(Comparator.comparing(Alarm::isOnTradingPath).reversed());
         return alarms;

@@ -66,6 +66,10 @@ public record ClusterStatus(
                                 cluster,
                                 report.listOperatorReports(cluster.sourceGeneration()),
                                 report.listOperatorReports(generation)))
+                        .map(status -> report.clusters().stream()
+                                        .anyMatch(cluster -> cluster.generation() == status.oldGeneration())
+                                ? status
+                                : status.withRetiredSource())
                         .orElse(null),
                 records.stream()
                         .filter(record -> getGeneration(record) == generation

@@ -7,6 +7,7 @@ import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.protocol.Limits;
+import com.lucerna.exchange.protocol.sbe.MarketMode;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,6 +19,10 @@ public record MarketReport(long timeMs, List<MarketState> markets) {
                 DeploymentClients.listGateways(deployment, 0),
                 DeploymentClients.deriveApiKey(deployment, Limits.OBSERVER_KEY_ID));
         return ExchangeClient.connect(options, deployment.getAuthorityCertificateFile(), listener, timeout);
+    }
+
+    static boolean lacksMarkPrice(MarketState market) {
+        return market.mode() == MarketMode.OPEN && market.markPriceTicks() == 0;
     }
 
     public static MarketReport readMarkets(ExchangeClient client) {

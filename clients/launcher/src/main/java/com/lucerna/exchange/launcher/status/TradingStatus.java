@@ -63,6 +63,13 @@ public record TradingStatus(State state, String reason) {
                 .filter(mode -> mode != MarketMode.DELISTED)
                 .toList();
         long openCount = modes.stream().filter(mode -> mode == MarketMode.OPEN).count();
+        if (openCount > 0
+                && report.markets().stream()
+                                .filter(MarketReport::lacksMarkPrice)
+                                .count()
+                        == openCount) {
+            return new TradingStatus(State.RESTRICTED, "No open market has a price yet.");
+        }
         if (openCount > 0) {
             return new TradingStatus(
                     State.RUNNING,
@@ -86,9 +93,17 @@ public record TradingStatus(State state, String reason) {
                 .count();
         long voterCount =
                 operators.stream().filter(OperatorReport::hasRecovered).count();
+        // An election ends before any operator reports that it is disconnected.
+        boolean isDisconnected = operators.stream()
+                .anyMatch(operator ->
+                        operator.service() == null || !operator.service().isConnected());
         return voterCount > operatorCount / 2
-                ? "Cluster %d has no leader, although %d of %d operators can vote. Check the network between them."
-                        .formatted(generation, voterCount, operatorCount)
+                ? "Cluster %d has no leader, although %d of %d operators can vote. %s"
+                        .formatted(
+                                generation,
+                                voterCount,
+                                operatorCount,
+                                isDisconnected ? "Check the network between them." : "They are electing one.")
                 : "Cluster %d has no majority: %d of %d operators can vote."
                         .formatted(generation, voterCount, operatorCount);
     }

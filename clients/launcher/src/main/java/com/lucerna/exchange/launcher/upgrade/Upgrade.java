@@ -137,6 +137,9 @@ public final class Upgrade {
                 readReports(Node.listOperators(deployment, candidate.sourceGeneration()), StatusClient.POLL_TIMEOUT);
         List<OperatorReport> green = readReports(Node.listOperators(deployment, generation), StatusClient.POLL_TIMEOUT);
         UpgradeStatus status = UpgradeStatus.fromReports(candidate, blue, green);
+        if (!cluster.listGenerations().contains(candidate.sourceGeneration())) {
+            status = status.withRetiredSource();
+        }
         // Release 0.1.0 reports no service and no history id, so the gateways of a restored exchange refuse it.
         if (status.isReadyForAnnouncement()
                 && green.stream().anyMatch(report -> report.service() == null)

@@ -35,6 +35,8 @@ public record UpgradeStatus(
 
     /** The stages of an upgrade. */
     public enum Stage {
+        /** No operator of the old cluster answers, and the new one has no leader with a state. */
+        UNKNOWN,
         /** The new cluster has no leader with a state: it is down, or loads a checkpoint. */
         LOADING,
         CATCHING_UP,
@@ -83,7 +85,8 @@ public record UpgradeStatus(
         if (stage == Stage.DEGRADED) {
             detail = String.join(" ", greenLeader.orElseThrow().handoff().readinessDefects());
         } else if (phase == HandoffPhase.ABORTED && divergence.isEmpty()) {
-            detail = "the handoff was ABORTED: " + handoff.orElseThrow().abortReason();
+            detail = "the handoff was ABORTED: "
+                    + findAbortReason(blue, handoff.orElseThrow().announcementId());
         }
         return new UpgradeStatus(
                 candidate.sourceGeneration(),
@@ -100,6 +103,16 @@ public record UpgradeStatus(
                 liveRate,
                 estimateCatchUpS(lagMs, replayRate, liveRate),
                 detail);
+    }
+
+    private static String findAbortReason(List<OperatorReport> blue, long announcementId) {
+        return blue.stream()
+                .map(OperatorReport::handoff)
+                .filter(handoff -> handoff.announcementId() == announcementId)
+                .map(OperatorReport.Handoff::abortReason)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElse("the reason is in the log of the operator that led the old cluster then");
     }
 
     /** The new cluster's own figure is too low if it is cut off, and runs a release that does not allow for that. */
@@ -140,7 +153,7 @@ public record UpgradeStatus(
             return Stage.DIVERGED;
         }
         if (progress == null || progress.importLagMs() < 0) {
-            return Stage.LOADING;
+            return blue.isEmpty() ? Stage.UNKNOWN : Stage.LOADING;
         }
         if (!progress.readinessDefects().isEmpty()) {
             return Stage.DEGRADED;
@@ -202,6 +215,11 @@ public record UpgradeStatus(
                 : Math.ceilDiv(lagMs * liveRate, (replayRate - liveRate) * 1000);
     }
 
+    /** Returns the status given that the old cluster is retired, which ends the reports that show its completion. */
+    public UpgradeStatus withRetiredSource() {
+        return stage == Stage.HANDED_OFF ? withStage(Stage.COMPLETE) : this;
+    }
+
     UpgradeStatus withStage(Stage newStage) {
         return new UpgradeStatus(
                 oldGeneration,
@@ -242,6 +260,7 @@ public record UpgradeStatus(
             case AWAITING_ARCHIVE ->
                 " (no archive indexes the log yet; add one if there is none, or fills would be lost)";
             case ANNOUNCED, HANDED_OFF, COMPLETE -> handoffEpoch == 0 ? "" : " handoffEpoch=" + handoffEpoch;
+            case UNKNOWN -> " (neither cluster has a leader that answers)";
             case LOADING, DIVERGED, DEGRADED, READY, ABORTED -> "";
         };
         return "generation %d -> %d: %s epoch=%d%s %s"

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.client.MarketParameters;
 import com.lucerna.exchange.client.MarketState;
 import com.lucerna.exchange.config.ClusterConfig;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.status.TradingStatus.State;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
@@ -84,6 +83,17 @@ class ExchangeStatusTest {
     }
 
     @Test
+    void blamesTheNetworkOnlyOnceAnOperatorIsDisconnected() {
+        ObjectNode status = addOperator("FOLLOWER");
+        statuses.put(Node.ofOperator(1, 1), status);
+
+        status.putObject("service").put("isConnected", true);
+        assertThat(getTradingStatus().reason()).endsWith("They are electing one.");
+        status.putObject("service").put("isConnected", false);
+        assertThat(getTradingStatus().reason()).endsWith("Check the network between them.");
+    }
+
+    @Test
     void namesTheNewClusterIfItFailsAfterTheHandoff() {
         addGateway(false);
         addOperator("RETIRED");
@@ -92,7 +102,6 @@ class ExchangeStatusTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "console-01-to-09", message = "a restricted state or an alarm")
     void reportsAMarketWithoutAMarkPrice() {
         addGateway(true);
         addOperator("LEADER");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.upgrade.UpgradeStatus.Stage;
 import com.lucerna.exchange.operator.OperatorReport;
 import java.util.Collections;
@@ -52,12 +51,34 @@ class UpgradeStatusTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "console-01-to-09", message = "the stage without any report")
     void doesNotReturnToLoadingWhenNoOperatorAnswers() {
         assertThat(UpgradeStatus.fromReports(createCandidate(), List.of(), List.of())
                         .stage())
                 .as("the stage without any report")
                 .isNotEqualTo(Stage.LOADING);
+    }
+
+    @Test
+    void isCompleteOnceTheOldClusterIsRetired() {
+        String committed = "\"phase\": \"COMMITTED\", \"generation\": 3";
+        UpgradeStatus status = UpgradeStatus.fromReports(
+                createCandidate(), List.of(), List.of(createLeaderReport(TIME_MS, committed)));
+
+        assertThat(status.stage()).isEqualTo(Stage.HANDED_OFF);
+        assertThat(status.withRetiredSource().stage()).isEqualTo(Stage.COMPLETE);
+    }
+
+    @Test
+    void namesTheReasonOfAnAbortWhileTheOldClusterHasNoLeader() {
+        String aborted = "\"phase\": \"ABORTED\", \"generation\": 3, \"abortReason\": \"%s\"";
+        OperatorReport formerLeader = OperatorReport.fromJson("""
+                {"log": {"recovery": "RECOVERED", "leaderId": -1}, "execution": {}, "snapshots": {}, "alarms": [], "handoff": {%s}}
+                """.formatted(aborted.formatted("it was late")));
+
+        UpgradeStatus status = UpgradeStatus.fromReports(
+                createCandidate(), List.of(formerLeader), List.of(createLeaderReport(TIME_MS, aborted.formatted(""))));
+
+        assertThat(status.detail()).endsWith("ABORTED: it was late");
     }
 
     private static ClusterConfig createCandidate() {

@@ -60,6 +60,7 @@ public final class HandoffCoordinator implements EpochEnder {
 
     private long lastPauseUs;
     private String lastAbortReason = "";
+    private long lastAbortedId;
 
     public HandoffCoordinator(
             OperatorSettings settings,
@@ -252,6 +253,7 @@ public final class HandoffCoordinator implements EpochEnder {
             return false;
         }
         lastAbortReason = reason;
+        lastAbortedId = appender.getProjectedState().getPlan().announcementId();
         LOG.warn(
                 "Aborting announcementId={} because {}",
                 appender.getProjectedState().getPlan().announcementId(),
@@ -275,8 +277,8 @@ public final class HandoffCoordinator implements EpochEnder {
         return lastPauseUs;
     }
 
-    /** Returns why this operator last logged ABORT, or an empty string. */
+    /** Returns why this operator logged ABORT for the latest announcement, or an empty string if it did not. */
     public String getLastAbortReason() {
-        return lastAbortReason;
+        return replica.getSubmittedState().getPlan().announcementId() == lastAbortedId ? lastAbortReason : "";
     }
 }

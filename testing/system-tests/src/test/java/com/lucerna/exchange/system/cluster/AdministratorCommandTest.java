@@ -179,7 +179,6 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "console-01-to-09", message = "port out of range")
     void consoleRefusesAnInvalidPortAsUserInput() {
         assertThat(catchThrowable(() -> new ConsoleServer(cluster, 70_000).close()))
                 .isInstanceOf(UserInputException.class);
