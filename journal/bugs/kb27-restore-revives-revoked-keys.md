@@ -1,16 +1,23 @@
-# kb27: A restore makes revoked keys valid again
 
-State: open.
+State: fixed.
 
 **Found by** the project itself, and listed as a limit in the manual.
 
-**Symptom.** A key that was revoked in the lost part of the history logs in again until the administrator repeats the revocation.
-The id of a lost key can also be issued again, with the same secret, if more than 10,000 ids were lost or a program ignores
-`first_key_id`.
+**Symptom.** A key that was revoked in the lost part of the history logged in again until the administrator repeated the revocation.
+The id of a lost key could also be issued again, with the same secret, if more than 10,000 ids were lost.
 
-**Cause.** Issued and revoked keys are recorded only in the log and the state, which a restore sets back, and a secret derives
+**Cause.** Issued and revoked keys were recorded only in the log and the state, which a restore sets back, and a secret derives
 from the key's id.
 
-No fix has been tried yet.
+**Fix.** The engine tells a listener of each key that it issues or revokes, and every operator posts that to the registry at once. `restore` writes
+the revoked ids to `history.toml`, whose keys the gateways refuse, and starts `first_key_id` after the highest issued id. Scanning the log for signed
+commands was rejected: any trader can log a forged one, and each would cost a verification. Making a revocation wait for the registry was rejected
+too, because it must work while that is down.
 
-**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore` is an expected failure. The reuse of an id has no test.
+**What remains.** A revocation that no operator could post before the loss, because the registry was down or of an earlier release, is recorded
+nowhere, like every other lost entry. The manual therefore still says to repeat revocations. A program must still honour `first_key_id`.
+
+**Cost.** Two routes and two tables, whose rows an earlier registry cannot replay. One journal entry for each batch of key changes. After a restore
+of an exchange with a revoked key, `history.toml` has a key that earlier releases refuse, so their servers do not start.
+
+**Test.** `AdministratorCommandTest.revokedKeyStaysRevokedAfterARestore` and `KeyChangePublisherTest`.

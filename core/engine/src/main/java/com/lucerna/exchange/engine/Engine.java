@@ -83,6 +83,9 @@ public interface Engine extends AutoCloseable {
     /** Returns the number of orders that rest in all books. */
     long getRestingOrderCount();
 
+    /** Reports each later issue and revocation of a key to {@code listener}, which affects neither state nor outputs. */
+    default void setKeyListener(KeyListener listener) {}
+
     /** Returns the highest id that an order has had, or 0 before the first. */
     long getLastOrderId();
 

@@ -2,6 +2,10 @@ package com.lucerna.exchange.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The contents of {@code history.toml}, which {@code lucerna restore} writes when it replaces the exchange's history.
@@ -10,26 +14,63 @@ import java.nio.file.Path;
  * @param restoredAtMs the Unix time of the last restore, or 0
  * @param firstAccountId the lowest id for a new account; a lost history may have given lower ones to traders
  * @param firstKeyId the same for API keys, whose secrets follow from their ids
+ * @param revokedKeyIds the keys that were revoked before the last restore, separated by commas. Gateways refuse them, because
+ *     the restored state may not. The file has this key only if there are any, so that an earlier release can read it otherwise.
  */
 public record ExchangeHistory(
-        int formatVersion, long historyId, long restoredAtMs, int firstAccountId, int firstKeyId) {
+        int formatVersion,
+        long historyId,
+        long restoredAtMs,
+        int firstAccountId,
+        int firstKeyId,
+        String revokedKeyIds) {
     public static final ExchangeHistory ORIGINAL = new ExchangeHistory(Deployment.FORMAT_VERSION, 0, 0, 0, 0);
     public static final String FILE_NAME = "history.toml";
 
+    private static final String REVOKED_KEY_IDS = "revoked_key_ids";
     private static final long MAX_TIME_MS = 1L << 48;
 
     public ExchangeHistory {
         ConfigChecks.checkFormatVersion(formatVersion);
         ConfigChecks.checkRange("history_id", historyId, 0, MAX_TIME_MS);
         ConfigChecks.checkRange("restored_at_ms", restoredAtMs, 0, MAX_TIME_MS);
+        var _ = parseKeyIds(revokedKeyIds);
+    }
+
+    public ExchangeHistory(int formatVersion, long historyId, long restoredAtMs, int firstAccountId, int firstKeyId) {
+        this(formatVersion, historyId, restoredAtMs, firstAccountId, firstKeyId, "");
+    }
+
+    public Set<Integer> parseRevokedKeyIds() {
+        return parseKeyIds(revokedKeyIds);
+    }
+
+    private static Set<Integer> parseKeyIds(String text) {
+        try {
+            return Stream.of(text.split(",", -1))
+                    .filter(id -> !id.isBlank())
+                    .map(id -> Integer.valueOf(id.strip()))
+                    .collect(Collectors.toUnmodifiableSet());
+        } catch (NumberFormatException e) {
+            throw new UserInputException(REVOKED_KEY_IDS + " must be integers between commas: " + e.getMessage(), e);
+        }
     }
 
     public static ExchangeHistory loadHistory(Deployment deployment) {
         Path file = deployment.directory().resolve(FILE_NAME);
-        return Files.exists(file) ? TomlFiles.read(file, ExchangeHistory.class) : ORIGINAL;
+        if (!Files.exists(file)) {
+            return ORIGINAL;
+        }
+        ObjectNode tree = TomlFiles.readTree(file);
+        tree.putIfAbsent(REVOKED_KEY_IDS, tree.stringNode(""));
+        return TomlFiles.convertTree(tree, ExchangeHistory.class, file.toString());
     }
 
     public void saveHistory(Deployment deployment) {
-        TomlFiles.write(deployment.directory().resolve(FILE_NAME), this);
+        ObjectNode tree = TomlFiles.toTree(this);
+        if (revokedKeyIds.isEmpty()) {
+            tree.remove(REVOKED_KEY_IDS);
+        }
+        TomlFiles.write(deployment.directory().resolve(FILE_NAME), tree);
     }
 }

@@ -131,6 +131,16 @@ public final class HttpRegistry implements Registry, AutoCloseable {
         client.postResource("clusterreceipts", receipt, Map.class);
     }
 
+    @Override
+    public void postKeyChanges(KeyChanges changes) {
+        client.postResource("keychanges", changes, Map.class);
+    }
+
+    @Override
+    public KeyChanges getKeyChanges() {
+        return findResource("keychanges", KeyChanges.class).orElse(KeyChanges.NONE);
+    }
+
     /** Declares that the running registry's journal is complete. The client needs the registry's own certificate. */
     public void confirmJournal() {
         client.postResource("confirmations", Map.of(), Map.class);

@@ -73,4 +73,10 @@ public interface Registry {
 
     /** Presents a receipt. If the registry lacks its upgrades, it restores them when the administrator accepts the loss. */
     void postClusterReceipt(ClusterReceipt receipt);
+
+    /** Adds to the record of API keys. Over HTTP it needs an operator's certificate. */
+    void postKeyChanges(KeyChanges changes);
+
+    /** Returns all that {@link #postKeyChanges} has recorded. */
+    KeyChanges getKeyChanges();
 }

@@ -14,6 +14,7 @@ import com.lucerna.exchange.transport.Network;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
@@ -36,6 +37,7 @@ public final class Gateway {
     private List<FeedSource> relays = List.of();
     private List<InetSocketAddress> archives = List.of();
     private ExchangeHistory history = ExchangeHistory.ORIGINAL;
+    private Set<Integer> revokedKeyIds = Set.of();
     private ShardRoles roles = new ShardRoles(1);
 
     /**
@@ -78,6 +80,12 @@ public final class Gateway {
     /** Names the history of a restored exchange, before any shard is created. */
     public void setHistory(ExchangeHistory history) {
         this.history = history;
+        revokedKeyIds = history.parseRevokedKeyIds();
+    }
+
+    /** Returns whether the key was revoked before the last restore, which the operators' state may have forgotten. */
+    boolean isRevokedBeforeRestore(int keyId) {
+        return revokedKeyIds.contains(keyId);
     }
 
     ExchangeHistory getHistory() {

@@ -100,6 +100,10 @@ final class SessionService {
             rejectLogin(client, LoginStatus.STALE_CONNECTION, minConnectionNumber);
             return false;
         }
+        if (gateway.isRevokedBeforeRestore(login.keyId())) {
+            rejectLogin(client, LoginStatus.UNKNOWN_KEY, 0);
+            return false;
+        }
         return true;
     }
 

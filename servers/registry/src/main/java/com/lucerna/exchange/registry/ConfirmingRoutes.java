@@ -51,6 +51,13 @@ final class ConfirmingRoutes implements Routes {
                 confirmation.requireStage(JournalConfirmation.Stage.COMPLETE, operator.isEmpty());
             case "POST checkpoints", "POST approvals", "POST announcements", "POST aborts" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
+            case "POST keychanges" -> {
+                if (operator.isEmpty()) {
+                    throw new RegistryRefusalException(
+                            RefusalCode.UNAUTHORIZED, "source=" + source + " lacks an operator's certificate");
+                }
+                confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, false);
+            }
             default -> {}
         }
         return routes.handleRequest(method, uri, body);

@@ -71,8 +71,10 @@ final class DepositReceipts {
                 if (number == ledger.getLastDepositNumber() + 1
                         && precedingTotal == ledger.getDepositedTotal(number - 1)) {
                     long debitedAmount = ledger.restoreDeposit(entry);
+                    long debt = ledger.getWalletDebt(entry.accountId());
                     report.add("restored deposit_number=" + number + " account=" + entry.accountId() + " amount="
-                            + formatAmount(entry.amount()) + " wallet_debit=" + formatAmount(debitedAmount));
+                            + formatAmount(entry.amount()) + " wallet_debit=" + formatAmount(debitedAmount)
+                            + (debt > 0 ? " wallet_debt=" + formatAmount(debt) : ""));
                 }
                 number++;
                 precedingTotal += entry.amount();

@@ -149,8 +149,8 @@ final class Ledger {
     }
 
     /**
-     * Appends a lost deposit, and returns the amount that its wallet paid. The remainder came from a lost funding or claim, and is
-     * minted.
+     * Appends a lost deposit, and returns the amount that its wallet paid. The remainder came from a lost funding or claim. It is
+     * minted as a debt of the wallet, which the repetition of that payment settles.
      */
     long restoreDeposit(DepositReceipt.Entry entry) {
         long debitedAmount = entry.isFromWallet()
@@ -161,6 +161,12 @@ final class Ledger {
         }
         if (debitedAmount < entry.amount()) {
             putTotals(addWithinLimit("mintedTotal", getMintedTotal(), entry.amount() - debitedAmount), getPaidTotal());
+            if (entry.isFromWallet()) {
+                tables.putRow(
+                        "wallet_debts",
+                        entry.accountId(),
+                        getWalletDebt(entry.accountId()) + entry.amount() - debitedAmount);
+            }
         }
         long lastNumber = getLastDepositNumber();
         insertDeposit(
@@ -194,8 +200,9 @@ final class Ledger {
                 throw new RegistryRefusalException(
                         RefusalCode.INSUFFICIENT_FUNDS, "amount=" + amount + " exceeds vaultBalance=" + vaultBalance);
             }
-            adjustWallet(leaf.accountId(), amount, amount);
-            putTotals(getMintedTotal(), getPaidTotal() + amount);
+            long repaidAmount = repayDebt(leaf.accountId(), amount);
+            adjustWallet(leaf.accountId(), amount - repaidAmount, amount);
+            putTotals(getMintedTotal() - repaidAmount, getPaidTotal() + amount);
         }
         return new ClaimReceipt(amount, getWallet(leaf.accountId()));
     }
@@ -221,7 +228,9 @@ final class Ledger {
             checkRange("depositAmount", grant.depositAmount(), 0, MAX_TOTAL);
             mintedTotal = addWithinLimit("mintedTotal", mintedTotal, grant.walletAmount() + grant.depositAmount());
             if (grant.walletAmount() > 0) {
-                adjustWallet(grant.accountId(), grant.walletAmount(), 0);
+                long repaidAmount = repayDebt(grant.accountId(), grant.walletAmount());
+                mintedTotal -= repaidAmount;
+                adjustWallet(grant.accountId(), grant.walletAmount() - repaidAmount, 0);
             }
             if (grant.depositAmount() > 0) {
                 depositedTotal = insertDeposit(
@@ -236,6 +245,20 @@ final class Ledger {
         long depositedTotal = addWithinLimit("depositedTotal", previousTotal, deposit.amount());
         tables.putRow("deposits", deposit.number(), deposit.accountId(), deposit.amount(), depositedTotal, requestId);
         return depositedTotal;
+    }
+
+    long getWalletDebt(int accountId) {
+        return tables.queryLong("SELECT amount FROM wallet_debts WHERE account_id = ?", accountId);
+    }
+
+    /** Returns the part of a payment of {@code amount} that settles the wallet's debt. The caller burns that part. */
+    private long repayDebt(int accountId, long amount) {
+        long debt = getWalletDebt(accountId);
+        long repaidAmount = Math.min(debt, amount);
+        if (repaidAmount > 0) {
+            tables.putRow("wallet_debts", accountId, debt - repaidAmount);
+        }
+        return repaidAmount;
     }
 
     private void adjustWallet(int accountId, long amount, long paidAmount) {

@@ -10,6 +10,7 @@ import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
@@ -71,6 +72,11 @@ final class RegistryRoutes implements Routes {
             case "GET clusterreceipts" -> registry.getClusterReceipt();
             case "POST clusterreceipts" -> {
                 registry.postClusterReceipt(parseJson(body, ClusterReceipt.class));
+                yield Map.of();
+            }
+            case "GET keychanges" -> registry.getKeyChanges();
+            case "POST keychanges" -> {
+                registry.postKeyChanges(parseJson(body, KeyChanges.class));
                 yield Map.of();
             }
             case "POST checkpoints" -> {

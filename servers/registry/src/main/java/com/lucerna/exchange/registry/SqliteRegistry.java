@@ -20,6 +20,7 @@ import com.lucerna.exchange.settlement.DepositRequest;
 import com.lucerna.exchange.settlement.FundingReceipt;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
@@ -44,6 +45,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     private final ClusterTable clusters;
     private final CheckpointTable checkpoints;
 
+    private final KeyTable keys;
     private final Receipts receipts;
     private final DepositReceipts depositReceipts;
     private final ClusterReceipts clusterReceipts;
@@ -56,6 +58,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         ledger = new Ledger(tables, genesis);
         clusters = new ClusterTable(tables, genesis);
         checkpoints = new CheckpointTable(tables, ledger);
+        keys = new KeyTable(tables);
         receipts = new Receipts(tables, ledger, genesis.walletMasterSecret());
         clusterReceipts = new ClusterReceipts(clusters, receipts, genesis.walletMasterSecret());
         depositReceipts = new DepositReceipts(ledger, genesis.walletMasterSecret());
@@ -128,8 +131,9 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
                             ? depositReceipts.restoreDeposits(depositCursor, creditedTotal)
                             : depositReceipts.restoreDeposits(receipt.lastDepositNumber(), receipt.depositedTotal()));
             report.addAll(clusterReceipts.restoreClusters());
-            report.add("Other changes of wallets after entry_count=" + tables.getEntryCount()
-                    + " are lost: repeat the later fundings of wallets and the later claims.");
+            report.add(
+                    "Other changes of wallets after entry_count=" + tables.getEntryCount()
+                            + " are lost: repeat the later fundings of wallets and the later claims. They settle a wallet_debt first.");
             receipts.acceptLoss(receipt);
             return report;
         });
@@ -168,6 +172,16 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
             clusterReceipts.addReceipt(receipt);
             return true;
         });
+    }
+
+    @Override
+    public void postKeyChanges(KeyChanges changes) {
+        runInTransaction(() -> keys.addChanges(changes));
+    }
+
+    @Override
+    public KeyChanges getKeyChanges() {
+        return computeReadOnly(keys::getChanges);
     }
 
     ClusterReceipt getReturnedClusterReceipt() {

@@ -40,3 +40,14 @@ CREATE TABLE approvals (
 CREATE TABLE accepted_losses (
     number INTEGER PRIMARY KEY
 ) STRICT;
+CREATE TABLE wallet_debts (
+    account_id INTEGER PRIMARY KEY,
+    amount INTEGER NOT NULL CHECK (amount >= 0)
+) STRICT;
+CREATE TABLE issued_keys (
+    row_id INTEGER PRIMARY KEY,
+    max_key_id INTEGER NOT NULL
+) STRICT;
+CREATE TABLE revoked_keys (
+    key_id INTEGER PRIMARY KEY
+) STRICT;

@@ -11,6 +11,7 @@ import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryTls;
@@ -82,6 +83,21 @@ class JournalConfirmationTest {
         confirmByAdministrator();
         assertThat(claimWithdrawal()).isEqualTo(100);
         assertThat(confirmation.findAlarm()).isEmpty();
+    }
+
+    @Test
+    void takesKeyChangesOnlyFromAnOperatorAndOnceConfirmed() {
+        var changes = new KeyChanges(9, List.of(4));
+        assertThatThrownBy(() -> sendRequest(createOperator(1, 0), "POST", "keychanges", changes))
+                .hasMessageContaining("not confirmed");
+        confirmByOperators(receipt);
+        RegistryFixture.assertRefused(
+                RefusalCode.UNAUTHORIZED, () -> sendRequest(TRADER, "POST", "keychanges", changes));
+        assertThat(sendRequest(TRADER, "GET", "keychanges", Map.of())).isEqualTo(KeyChanges.NONE);
+
+        sendRequest(createOperator(1, 0), "POST", "keychanges", changes);
+
+        assertThat(sendRequest(TRADER, "GET", "keychanges", Map.of())).isEqualTo(changes);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.engine.EpochSchedule;
 import com.lucerna.exchange.engine.FrozenState;
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
@@ -116,6 +117,11 @@ final class TradingEngine implements Engine {
     @Override
     public long getRestingOrderCount() {
         return state.markets.countRestingOrders();
+    }
+
+    @Override
+    public void setKeyListener(KeyListener listener) {
+        batchExecutor.setKeyListener(listener);
     }
 
     @Override

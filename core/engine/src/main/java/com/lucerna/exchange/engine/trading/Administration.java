@@ -5,6 +5,7 @@ import static com.lucerna.exchange.engine.trading.market.InvalidParameterExcepti
 import static com.lucerna.exchange.engine.trading.market.InvalidParameterException.checkRange;
 
 import com.lucerna.exchange.engine.Genesis;
+import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
 import com.lucerna.exchange.engine.state.AccountRecord;
@@ -58,6 +59,7 @@ final class Administration {
     private final Funding funding;
     private final MarketListing listing;
     private final MarketModes modes;
+    private KeyListener keyListener = (_, _) -> {};
 
     Administration(
             ExchangeState state,
@@ -75,6 +77,10 @@ final class Administration {
         this.modes = modes;
         this.input = input;
         listing = new MarketListing(state, funding, oracle);
+    }
+
+    void setKeyListener(KeyListener listener) {
+        keyListener = listener;
     }
 
     /** Handles the well-formed Administer at {@code message}. */
@@ -195,6 +201,7 @@ final class Administration {
         }
         state.sessions.createKey(
                 command.keyId(), command.accountId(), command.scopes().getRaw());
+        keyListener.onKeyChanged(command.keyId(), false);
         return ResultCode.OK;
     }
 
@@ -208,6 +215,7 @@ final class Administration {
         KeyRecord.IS_REVOKED.set(key, 1);
         oracle.dropSources(keyId);
         connections.endSessionsOfKey(key);
+        keyListener.onKeyChanged(keyId, true);
         return ResultCode.OK;
     }
 

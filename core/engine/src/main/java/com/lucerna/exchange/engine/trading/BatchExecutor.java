@@ -1,6 +1,7 @@
 package com.lucerna.exchange.engine.trading;
 
 import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.engine.KeyListener;
 import com.lucerna.exchange.engine.OutputBuffer;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.engine.SignatureVerifier;
@@ -54,6 +55,7 @@ public final class BatchExecutor {
     private final Funding funding;
     private final RiskScan riskScan;
     private final Connections connections;
+    private final Administration administration;
     private final RequestSequencer sequencer;
     private final InputPrefetcher prefetcher;
     private final ClockInputDecoder clock = new ClockInputDecoder();
@@ -93,10 +95,14 @@ public final class BatchExecutor {
         connections = new Connections(state, events);
 
         OrderCommands orders = new OrderCommands(state, input, entryChecks, matcher, remover, events, result);
-        Administration administration = new Administration(state, input, verifier, connections, oracle, funding, modes);
+        administration = new Administration(state, input, verifier, connections, oracle, funding, modes);
         CommandDispatcher dispatcher = new CommandDispatcher(
                 state, input, orders, massCancels, ledger, oracle, triggers, administration, result);
         sequencer = new RequestSequencer(state, input, connections, dispatcher, events, result);
+    }
+
+    public void setKeyListener(KeyListener listener) {
+        administration.setKeyListener(listener);
     }
 
     /** See {@link Engine#execute}. */

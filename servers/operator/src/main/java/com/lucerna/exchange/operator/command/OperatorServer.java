@@ -22,6 +22,7 @@ import com.lucerna.exchange.operator.service.Futures;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.settings.SnapshotSettings;
+import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryAccess;
 import com.lucerna.exchange.operator.snapshot.restore.SnapshotPreload;
@@ -108,6 +109,8 @@ final class OperatorServer {
         getLoop(AgentRole.FEED).setPollingPolicy(new ShortTimeSlice());
         getLoop(AgentRole.REGISTRY).setMaxBlockNs(REGISTRY_LOOP_BLOCK_NS);
         HttpRegistry registry = HttpRegistry.createClient(deployment, name);
+        var keyPublisher = new KeyChangePublisher(registry);
+        Thread.ofPlatform().name("key-publisher").daemon().start(keyPublisher::publishForever);
         node = new OperatorNode(
                 spec,
                 new AgentRuntime(
@@ -132,7 +135,10 @@ final class OperatorServer {
                                         .daemon()
                                         .factory()),
                                 new ReceiptFile(registry, deployment.getDataDirectory(name))::renewReceipt)),
-                engineDecorator);
+                engine -> {
+                    engine.setKeyListener(keyPublisher);
+                    return engineDecorator.apply(engine);
+                });
         expectArchives(deployment, name);
         preload.ifPresent(node::setPreload);
         var cpuDemand = new CpuDemandTracker(SystemNanoClock.INSTANCE);

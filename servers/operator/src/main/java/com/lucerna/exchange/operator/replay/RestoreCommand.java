@@ -8,6 +8,7 @@ import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.settlement.HttpRegistry;
+import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RegistryStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -136,7 +138,8 @@ public final class RestoreCommand extends OfflineCommand {
                         + " epoch=" + state.getEpoch() + " generation=" + state.getGeneration(),
                 "Orders, cancels, fills and withdrawal requests acknowledged after that are LOST, and market and account sequence numbers after it"
                         + " will be reused. Deposits are credited again from the registry. No registered checkpoint or paid withdrawal is affected.",
-                "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals.");
+                "Administration after that is lost too: repeat each later revocation of a key, halt and pause of withdrawals."
+                        + " Gateways refuse the keys whose revocation the registry has recorded.");
         out.println(summary);
         if (!isLossAccepted) {
             out.println(
@@ -151,12 +154,22 @@ public final class RestoreCommand extends OfflineCommand {
         // Hosts that restore the same source derive the same id.
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
+        KeyChanges keys;
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            keys = registry.getKeyChanges();
+        }
         var history = new ExchangeHistory(
                 Deployment.FORMAT_VERSION,
                 Objects.requireNonNullElse(historyId, derivedId),
                 Instant.now().toEpochMilli(),
                 Math.max(previous.firstAccountId(), report.maxAccountId() + 1) + SKIPPED_ID_COUNT,
-                Math.max(previous.firstKeyId(), report.maxKeyId() + 1) + SKIPPED_ID_COUNT);
+                Math.max(previous.firstKeyId(), Math.max(report.maxKeyId(), keys.maxIssuedKeyId()) + 1)
+                        + SKIPPED_ID_COUNT,
+                Stream.concat(previous.parseRevokedKeyIds().stream(), keys.revokedKeyIds().stream())
+                        .distinct()
+                        .sorted()
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(",")));
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
                     .stageServers(location, targetIds, report.verifiedEpoch(), registered);

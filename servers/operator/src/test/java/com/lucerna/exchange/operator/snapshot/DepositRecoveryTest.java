@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.WithdrawalProof;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.snapshot.registry.ReceiptFile;
 import com.lucerna.exchange.registry.RegistryGenesis;
@@ -20,6 +21,7 @@ import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.Wallet;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -174,7 +176,6 @@ class DepositRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-registry-06", message = "the wallet after the repeated funding")
     void repeatedFundingOfARestoredDepositCreatesNoMoney() {
         var funding = FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 400, 0)));
         registry.fundAccounts(funding);
@@ -188,6 +189,88 @@ class DepositRecoveryTest {
         assertThat(registry.getWallet(ACCOUNT_ID).balance())
                 .as("the wallet after the repeated funding")
                 .isZero();
+    }
+
+    @Test
+    void debtOutlivesARestartAndIsSettledOnce() {
+        registry.fundAccounts(FundingRequest.createFaucetRequest(2, List.of(new Grant(ACCOUNT_ID, 400, 0))));
+        depositFunds(1, 500);
+        new ReceiptFile(registry, directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        assertThat(registry.acceptLoss().getFirst()).endsWith("wallet_debit=0.000100 wallet_debt=0.000400");
+
+        List<Long> balances = new ArrayList<>();
+        for (int requestId = 3; requestId <= 5; requestId++) {
+            registry.close();
+            startRegistry();
+            registry.fundAccounts(
+                    FundingRequest.createFaucetRequest(requestId, List.of(new Grant(ACCOUNT_ID, 300, 0))));
+            balances.add(registry.getWallet(ACCOUNT_ID).balance());
+        }
+
+        assertThat(balances).containsExactly(0L, 200L, 500L);
+    }
+
+    @Test
+    void repeatedClaimOfARestoredDepositCreatesNoMoney() {
+        try (var cluster = new SnapshotCluster()) {
+            cluster.registry.close();
+            copies.forEach(copy -> copy.truncateEntries(0));
+            registry.close();
+            startRegistry();
+            cluster.registry = registry;
+            registry.fundAccounts(FundingRequest.createFaucetRequest(
+                    1, List.of(new Grant(ACCOUNT_ID, 0, SyntheticState.DEPOSITED_TOTAL))));
+            cluster.completeEpoch(1);
+            backupEntryCount = copies.getFirst().getHead().entryCount();
+            WithdrawalProof proof = registry.findWithdrawalProof(ACCOUNT_ID).orElseThrow();
+            Wallet wallet = registry.claimWithdrawal(proof).wallet();
+            depositFunds(1, wallet.balance());
+            new ReceiptFile(registry, directory).renewReceipt();
+            rollBackAndPresentReceipts(directory);
+            registry.acceptLoss();
+
+            assertThat(registry.claimWithdrawal(proof).wallet())
+                    .isEqualTo(new Wallet(ACCOUNT_ID, 0, wallet.paidTotal()));
+        }
+    }
+
+    @Test
+    void debitsTheWalletForADepositThatACheckpointHadCovered() {
+        var operator = new ReceiptFile(registry, directory);
+        Deposit deposit = depositFunds(1, 30);
+        operator.renewReceipt();
+        var checkpointed = new ReceiptFile(createRegistryWithCheckpointedNumber(deposit.number()), directory);
+        checkpointed.renewReceipt();
+        assertThat(readStoredNumbers()).isEmpty();
+
+        rollBackAndPresentReceipts(directory);
+
+        assertThat(registry.acceptLoss()).noneMatch(line -> line.startsWith("NOT"));
+        assertThat(registry.getWallet(ACCOUNT_ID).balance()).isEqualTo(70);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "new-registry-09", message = "the wallet after the accepted loss")
+    void debitsTheWalletForADepositFromBeforeThePresentCluster() {
+        Deposit deposit = depositFunds(1, 30);
+        new ReceiptFile(createRegistryWithCheckpointedNumber(deposit.number()), directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+
+        registry.acceptLoss();
+
+        assertThat(registry.getWallet(ACCOUNT_ID).balance())
+                .as("the wallet after the accepted loss")
+                .isEqualTo(70);
+    }
+
+    private Registry createRegistryWithCheckpointedNumber(long number) {
+        return (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Registry.class},
+                (_, method, arguments) -> method.getName().equals("getDepositReceipts")
+                        ? new DepositReceipt.Page(number, List.of())
+                        : method.invoke(registry, arguments));
     }
 
     @Test

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.lucerna.exchange.client.AdminCommands;
 import com.lucerna.exchange.client.ExchangeClient;
 import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.Scope;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.PinnedKeys;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
 import com.lucerna.exchange.expectation.ExpectedFailure;
@@ -18,6 +20,7 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.upgrade.Upgrade;
+import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,7 +152,6 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb27", message = "the refusal of the revoked key")
     void revokedKeyStaysRevokedAfterARestore() {
         int keyId;
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
@@ -161,7 +164,16 @@ final class AdministratorCommandTest {
                         cluster.waitForLeader().getName(),
                         backup)
                 .expectSuccess();
-        exchange.administer(new AdminCommands().revokeKey(keyId));
+        int lostKeyId = keyId + 50_000;
+        exchange.administer(new AdminCommands()
+                .issueKey(lostKeyId, keyId, Set.of(Scope.READ))
+                .revokeKey(keyId));
+        try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
+            Waits.waitUntil(
+                    "the registry has the revocation",
+                    TestExchange.TIMEOUT,
+                    () -> registry.getKeyChanges().revokedKeyIds().contains(keyId));
+        }
         cluster.listOperators().forEach(cluster::killNode);
         Node.listGateways(deployment).forEach(cluster::killNode);
 
@@ -176,6 +188,7 @@ final class AdministratorCommandTest {
                 }))
                 .as("the refusal of the revoked key")
                 .isInstanceOf(ExchangeException.class);
+        assertThat(ExchangeHistory.loadHistory(deployment).firstKeyId()).isGreaterThan(lostKeyId);
     }
 
     @Test

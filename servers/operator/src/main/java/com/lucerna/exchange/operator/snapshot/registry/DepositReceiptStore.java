@@ -5,15 +5,24 @@ import com.lucerna.exchange.settlement.DepositReceiptFile;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Keeps the deposits that no registered checkpoint covers. The registry is their only other record, and it can lose them. */
+/**
+ * Keeps the deposits that no registered checkpoint covers, and the latest covered ones that a wallet has paid. The registry is their
+ * only other record, and it can lose them. A covered deposit stays credited then, so its wallet must be debited again.
+ */
 final class DepositReceiptStore {
+    /** Anyone with a wallet can make deposits, and these files share the log's volume. */
+    private static final long MAX_COVERED_FILE_BYTES = 4 << 20;
+
     private final Registry registry;
+    private final DepositReceiptFile coveredFile;
+    private final DepositReceiptFile olderCoveredFile;
     private final DepositReceiptFile file;
 
     /** It is 0 after each start, so that the receipts are fetched again, which replaces damaged lines. */
@@ -24,6 +33,8 @@ final class DepositReceiptStore {
     DepositReceiptStore(Registry registry, Path path) {
         this.registry = registry;
         file = new DepositReceiptFile(path);
+        coveredFile = new DepositReceiptFile(addSuffix(path, ".covered"));
+        olderCoveredFile = new DepositReceiptFile(addSuffix(path, ".covered-older"));
     }
 
     /** Stores one more page if the receipts end before {@code registryNumber}, which is the registry's last deposit. */
@@ -51,7 +62,7 @@ final class DepositReceiptStore {
 
     void postReceipts() {
         try {
-            file.readReceipts(registry::postDepositReceipt);
+            listFiles().forEach(each -> each.readReceipts(registry::postDepositReceipt));
         } catch (RegistryRefusalException _) {
             // The registries of earlier releases take no deposit receipts.
         }
@@ -59,11 +70,10 @@ final class DepositReceiptStore {
 
     /** Starts a new file after an accepted loss. The old one may name the owners of deposits that were not restored. */
     void archiveReceipts(String suffix) throws IOException {
-        if (Files.exists(file.path())) {
-            Files.move(
-                    file.path(),
-                    file.path().resolveSibling(file.path().getFileName() + suffix),
-                    StandardCopyOption.ATOMIC_MOVE);
+        for (DepositReceiptFile each : listFiles()) {
+            if (Files.exists(each.path())) {
+                Files.move(each.path(), addSuffix(each.path(), suffix), StandardCopyOption.ATOMIC_MOVE);
+            }
         }
         lastNumber = 0;
         prunedNumber = 0;
@@ -71,12 +81,38 @@ final class DepositReceiptStore {
 
     private void pruneReceipts(long checkpointedNumber) {
         List<DepositReceipt> keptReceipts = new ArrayList<>();
+        List<DepositReceipt> coveredReceipts = new ArrayList<>();
         file.readReceipts(receipt -> {
             if (receipt.getLastNumber() > checkpointedNumber) {
                 keptReceipts.add(receipt);
+            } else if (receipt.entries().stream().anyMatch(DepositReceipt.Entry::isFromWallet)) {
+                coveredReceipts.add(receipt);
             }
         });
+        if (!coveredReceipts.isEmpty()) {
+            rotateCoveredFile();
+            coveredFile.appendReceipts(coveredReceipts);
+        }
         file.replaceReceipts(keptReceipts);
         prunedNumber = checkpointedNumber;
+    }
+
+    private void rotateCoveredFile() {
+        try {
+            if (Files.exists(coveredFile.path()) && Files.size(coveredFile.path()) >= MAX_COVERED_FILE_BYTES) {
+                Files.move(coveredFile.path(), olderCoveredFile.path(), StandardCopyOption.ATOMIC_MOVE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot rotate file=" + coveredFile.path(), e);
+        }
+    }
+
+    /** Returns the files in the order of their deposits. */
+    private List<DepositReceiptFile> listFiles() {
+        return List.of(olderCoveredFile, coveredFile, file);
+    }
+
+    private static Path addSuffix(Path path, String suffix) {
+        return path.resolveSibling(path.getFileName() + suffix);
     }
 }

@@ -1,0 +1,66 @@
+package com.lucerna.exchange.operator.snapshot.registry;
+
+import com.lucerna.exchange.engine.KeyListener;
+import com.lucerna.exchange.settlement.KeyChanges;
+import com.lucerna.exchange.settlement.Registry;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+
+/** Reports the engine's issued and revoked keys to the registry, where they outlive the entries that a restore loses. */
+public final class KeyChangePublisher implements KeyListener {
+    private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Registry registry;
+    private final Set<Integer> revokedKeyIds = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger maxIssuedKeyId = new AtomicInteger();
+    private final Semaphore changeSignal = new Semaphore(0);
+    private boolean isFailing;
+
+    public KeyChangePublisher(Registry registry) {
+        this.registry = registry;
+    }
+
+    @Override
+    public void onKeyChanged(int keyId, boolean isRevoked) {
+        if (isRevoked) {
+            revokedKeyIds.add(keyId);
+        } else {
+            maxIssuedKeyId.accumulateAndGet(keyId, Math::max);
+        }
+        changeSignal.release();
+    }
+
+    /** Publishes each change at once, and never returns, so it needs a daemon thread of its own. */
+    public void publishForever() {
+        while (true) {
+            changeSignal.acquireUninterruptibly();
+            changeSignal.drainPermits();
+            while (!publishChanges()) {
+                LockSupport.parkNanos(RETRY_DELAY_NS);
+            }
+        }
+    }
+
+    /** Returns whether the registry has taken the changes so far. One of an earlier release refuses them until its upgrade. */
+    public boolean publishChanges() {
+        var changes = new KeyChanges(maxIssuedKeyId.get(), List.copyOf(revokedKeyIds));
+        try {
+            registry.postKeyChanges(changes);
+            changes.revokedKeyIds().forEach(revokedKeyIds::remove);
+            isFailing = false;
+        } catch (RuntimeException e) {
+            if (!isFailing) {
+                LoggerFactory.getLogger(KeyChangePublisher.class)
+                        .warn("the registry has not recorded the latest changes of API keys yet: {}", e.toString());
+            }
+            isFailing = true;
+        }
+        return !isFailing;
+    }
+}

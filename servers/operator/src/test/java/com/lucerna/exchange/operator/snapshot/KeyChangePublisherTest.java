@@ -1,0 +1,36 @@
+package com.lucerna.exchange.operator.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.operator.snapshot.registry.KeyChangePublisher;
+import com.lucerna.exchange.registry.SqliteRegistry;
+import com.lucerna.exchange.registry.journal.MemoryJournal;
+import com.lucerna.exchange.registry.journal.MirroredJournal;
+import com.lucerna.exchange.settlement.KeyChanges;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class KeyChangePublisherTest {
+    @Test
+    void keepsChangesUntilTheRegistryHasThemAndRecordsEachOnce() {
+        var journal = new MemoryJournal(SnapshotCluster.GENESIS.exchangeId());
+        var mirror = new MemoryJournal(SnapshotCluster.GENESIS.exchangeId());
+        try (var registry = new SqliteRegistry(new MirroredJournal(journal, mirror), SnapshotCluster.GENESIS)) {
+            var publisher = new KeyChangePublisher(registry);
+            publisher.onKeyChanged(50_000, false);
+            publisher.onKeyChanged(9, false);
+            publisher.onKeyChanged(9, true);
+            assertThat(publisher.publishChanges()).isFalse();
+
+            registry.catchUp();
+            publisher.onKeyChanged(4, true);
+            assertThat(publisher.publishChanges()).isTrue();
+            long entryCount = journal.getHead().entryCount();
+            publisher.onKeyChanged(9, true);
+            assertThat(publisher.publishChanges()).isTrue();
+
+            assertThat(registry.getKeyChanges()).isEqualTo(new KeyChanges(50_000, List.of(4, 9)));
+            assertThat(journal.getHead().entryCount()).isEqualTo(entryCount);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package com.lucerna.exchange.registry;
+
+import static com.lucerna.exchange.registry.RequestChecks.checkRange;
+
+import com.lucerna.exchange.registry.journal.JournaledTables;
+import com.lucerna.exchange.settlement.KeyChanges;
+
+/** The revoked API keys and the highest issued one, as operators have reported them. The caller holds a transaction. */
+final class KeyTable {
+    /** The primary key of the only row of {@code issued_keys}. */
+    private static final int ROW_ID = 0;
+
+    private final JournaledTables tables;
+
+    KeyTable(JournaledTables tables) {
+        this.tables = tables;
+    }
+
+    /** Puts no row for what is already known, because every operator reports each change, and again when it replays it. */
+    void addChanges(KeyChanges changes) {
+        if (changes.maxIssuedKeyId() > getMaxIssuedKeyId()) {
+            tables.putRow("issued_keys", ROW_ID, changes.maxIssuedKeyId());
+        }
+        for (int keyId : changes.revokedKeyIds()) {
+            checkRange("keyId", keyId, 1, Integer.MAX_VALUE);
+            if (tables.queryLong("SELECT count(*) FROM revoked_keys WHERE key_id = ?", keyId) == 0) {
+                tables.putRow("revoked_keys", keyId);
+            }
+        }
+    }
+
+    KeyChanges getChanges() {
+        return new KeyChanges(
+                getMaxIssuedKeyId(),
+                tables.queryRows(row -> row.getInt(1), "SELECT key_id FROM revoked_keys ORDER BY key_id"));
+    }
+
+    private int getMaxIssuedKeyId() {
+        return Math.toIntExact(tables.queryLong("SELECT max_key_id FROM issued_keys"));
+    }
+}
