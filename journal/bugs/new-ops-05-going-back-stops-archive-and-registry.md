@@ -1,6 +1,6 @@
 # new-ops-05: Going back a release stops the archive or the registry
 
-State: open.
+State: fixed.
 
 **Found by** an independent model tester.
 
@@ -10,9 +10,9 @@ State: open.
 
 **Fix.** If the target's newest rules version is below this release's, the registry and the archives keep running.
 
-**What remains.** The servers now stay up, but the tester's script still fails on its history read. Operators of 0.1.0 refuse every archive, and a released build cannot be changed, so the history has a hole for the time in
-which they are active. Only refusing to go back to that release would prevent it. The manual states the limit.
+The tester's script then still failed on its history read: operators of 0.1.0 refuse every archive, and a released build cannot be changed, so
+the history got a hole for their time. The announcement of a running cluster of that release is now refused while the exchange has an archive.
 
-**Cost.** None.
+**Cost.** Going back to 0.1.0 takes one more step, the removal of the archives, which accepts that hole.
 
-**Test.** None in the project: showing it takes three upgrades on real processes.
+**Test.** `UpgradeChecksTest.refusesAClusterThatServesNoArchiveWhileTheExchangeHasOne` shows the refusal.

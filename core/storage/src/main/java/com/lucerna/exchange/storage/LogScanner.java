@@ -25,6 +25,7 @@ final class LogScanner {
     private final TermTable terms = new TermTable();
     private final List<Segment> remainingSegments = new ArrayList<>();
     private final long salt;
+    private final long supersededIndex;
     private final int chunkBytes;
     private final boolean isBulk;
     private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
@@ -38,6 +39,12 @@ final class LogScanner {
      * @param checkpointIndex the last entry whose validation may be left to a {@link DeferredValidator}, or 0
      */
     LogScanner(Volume volume, long salt, int chunkBytes, boolean isBulk, long checkpointIndex) {
+        this(volume, salt, chunkBytes, isBulk, checkpointIndex, 0);
+    }
+
+    /** Up to {@code supersededIndex}, damage does not end the scan, but moves the start of the indexed entries behind it. */
+    LogScanner(Volume volume, long salt, int chunkBytes, boolean isBulk, long checkpointIndex, long supersededIndex) {
+        this.supersededIndex = supersededIndex;
         this.isBulk = isBulk;
         this.salt = salt;
         this.chunkBytes = chunkBytes;
@@ -153,7 +160,8 @@ final class LogScanner {
                 buffer.clear(),
                 length,
                 chunkBytes,
-                endOffset -> isLast && hasMarkerAfter(segment, buffer, endOffset, length));
+                endOffset -> isLast && hasMarkerAfter(segment, buffer, endOffset, length),
+                supersededIndex);
         freeBuffers.add(buffer);
         return scan;
     }
@@ -193,6 +201,8 @@ final class LogScanner {
             terms.reset(previousIndex, header.previousTerm());
         } else if (previousIndex <= terms.getLastIndex() && terms.getTerm(previousIndex) == header.previousTerm()) {
             terms.truncate(previousIndex);
+        } else if (supersededIndex > 0 && previousIndex <= supersededIndex) {
+            terms.reset(previousIndex, header.previousTerm());
         } else {
             return false;
         }
@@ -200,6 +210,10 @@ final class LogScanner {
     }
 
     private void addEntries(SegmentScan scan) {
+        long baseIndex = scan.terms().getBaseIndex();
+        if (baseIndex >= scan.used().header().firstIndex()) {
+            terms.reset(baseIndex, scan.terms().getTerm(baseIndex));
+        }
         scan.chunks().forEach(index::addChunk);
         terms.appendTable(scan.terms());
         scan.used().segment().usedBytes = scan.usedBytes();

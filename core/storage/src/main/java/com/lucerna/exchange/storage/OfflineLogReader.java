@@ -11,6 +11,11 @@ public final class OfflineLogReader extends RecordReader {
 
     /** Validates the whole log. Its last entries may never have been committed. */
     public OfflineLogReader(Volume volume) {
+        this(volume, 0);
+    }
+
+    /** Starts after any damage that it can step over, if that start is not after {@code supersededIndex}. */
+    public OfflineLogReader(Volume volume, long supersededIndex) {
         if (!hasLog(volume)) {
             throw new UserInputException(volume + " holds no log");
         }
@@ -21,7 +26,8 @@ public final class OfflineLogReader extends RecordReader {
                     state == null ? 1 : state.salt(),
                     LogSettings.DEFAULT.getChunkBytes(),
                     /* isBulk= */ false,
-                    /* checkpointIndex= */ 0);
+                    /* checkpointIndex= */ 0,
+                    supersededIndex);
         }
         scanner.getRemainingSegments().forEach(segment -> segment.file.close());
     }

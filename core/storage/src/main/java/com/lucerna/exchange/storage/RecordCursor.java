@@ -13,6 +13,8 @@ final class RecordCursor {
     private int entryOffset;
     private int endOffset;
     private int checksum;
+    private int damagedEndOffset;
+    private int damagedChecksum;
 
     RecordCursor(ByteBuffer bytes, int offset, int limit, int previousChecksum) {
         this.bytes = bytes;
@@ -34,14 +36,38 @@ final class RecordCursor {
         }
         int recordBytes = RecordFormat.HEADER_BYTES + RecordFormat.getPayloadLength(buffer, offset);
         int storedChecksum = RecordFormat.getChecksum(buffer, offset);
-        if (recordBytes > limit - offset
-                || format.putChecksum(bytes, offset, recordBytes, checksum) != storedChecksum) {
+        if (recordBytes > limit - offset) {
+            return false;
+        }
+        if (format.putChecksum(bytes, offset, recordBytes, checksum) != storedChecksum) {
+            damagedEndOffset = offset + recordBytes;
+            damagedChecksum = storedChecksum;
             return false;
         }
         entryOffset = offset;
         endOffset = offset + recordBytes;
         checksum = storedChecksum;
         return true;
+    }
+
+    /**
+     * After a failed {@link #tryAdvance}, moves to the entry after the invalid one, if that has its length and its stored
+     * checksum. Otherwise it returns false, and does not move.
+     */
+    boolean trySkipDamagedEntry() {
+        if (damagedEndOffset <= endOffset) {
+            return false;
+        }
+        int validEndOffset = endOffset;
+        int validChecksum = checksum;
+        endOffset = damagedEndOffset;
+        checksum = damagedChecksum;
+        if (tryAdvance()) {
+            return true;
+        }
+        endOffset = validEndOffset;
+        checksum = validChecksum;
+        return false;
     }
 
     DirectBuffer getBuffer() {

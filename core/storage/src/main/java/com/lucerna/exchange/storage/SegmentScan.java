@@ -18,20 +18,39 @@ record SegmentScan(UsedSegment used, TermTable terms, List<ChunkStart> chunks, i
     /** Scans the first {@code length} bytes of {@code buffer}, which are the segment's file. */
     static SegmentScan scanEntries(
             UsedSegment used, ByteBuffer buffer, int length, int chunkBytes, IntPredicate hasLostWritesAfter) {
+        return scanEntries(used, buffer, length, chunkBytes, hasLostWritesAfter, 0);
+    }
+
+    /** Restarts {@link #terms} after a damaged entry, if the entry after it is valid and not after {@code supersededIndex}. */
+    static SegmentScan scanEntries(
+            UsedSegment used,
+            ByteBuffer buffer,
+            int length,
+            int chunkBytes,
+            IntPredicate hasLostWritesAfter,
+            long supersededIndex) {
         var terms = new TermTable();
         terms.reset(used.header().firstIndex() - 1, used.header().previousTerm());
         List<ChunkStart> chunks = new ArrayList<>();
 
         var cursor = new RecordCursor(buffer, SegmentHeader.BYTES, length, SegmentHeader.getChecksum(buffer));
         int nextChunkOffset = 0;
-        for (int previousChecksum = cursor.getChecksum();
-                cursor.tryAdvance();
-                previousChecksum = cursor.getChecksum()) {
-            int offset = cursor.getEntryOffset();
-            terms.append(RecordFormat.getTerm(cursor.getBuffer(), offset));
-            if (offset >= nextChunkOffset) {
-                chunks.add(new ChunkStart(terms.getLastIndex(), used.segment(), offset, previousChecksum));
-                nextChunkOffset = offset + chunkBytes;
+        while (true) {
+            int previousChecksum = cursor.getChecksum();
+            if (cursor.tryAdvance()) {
+                int offset = cursor.getEntryOffset();
+                terms.append(RecordFormat.getTerm(cursor.getBuffer(), offset));
+                if (offset >= nextChunkOffset) {
+                    chunks.add(new ChunkStart(terms.getLastIndex(), used.segment(), offset, previousChecksum));
+                    nextChunkOffset = offset + chunkBytes;
+                }
+            } else if (terms.getLastIndex() + 2 <= supersededIndex && cursor.trySkipDamagedEntry()) {
+                terms.reset(
+                        terms.getLastIndex() + 2, RecordFormat.getTerm(cursor.getBuffer(), cursor.getEntryOffset()));
+                chunks.clear();
+                nextChunkOffset = 0;
+            } else {
+                break;
             }
         }
         int usedBytes = cursor.getEndOffset();

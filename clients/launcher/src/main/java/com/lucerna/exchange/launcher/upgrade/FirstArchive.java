@@ -1,11 +1,13 @@
 package com.lucerna.exchange.launcher.upgrade;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import java.util.Collection;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -35,6 +37,16 @@ final class FirstArchive {
             cluster.listLocalNodes().stream()
                     .filter(node -> node.kind() == Node.Kind.ARCHIVE)
                     .forEach(cluster::startNode);
+        }
+    }
+
+    /** Refuses a new cluster of release 0.1.0, which reports no service: no archive could copy its entries. */
+    static void checkArchivesAreServed(Deployment deployment, Collection<JsonNode> candidateStatuses) {
+        if (!deployment.listArchiveIds().isEmpty()
+                && candidateStatuses.stream().anyMatch(status -> !status.hasNonNull("service"))) {
+            throw new UserInputException("the new cluster runs release 0.1.0, which serves no archive, so the history "
+                    + "would lack all of its time; use a later release, or accept that by stopping the archives and "
+                    + "moving each archive-N.toml out of directory=" + deployment.directory());
         }
     }
 

@@ -157,6 +157,11 @@ public final class Upgrade {
      */
     public long announce(int generation, long handoffEpoch) {
         ClusterConfig candidate = deployment.loadCluster(generation);
+        FirstArchive.checkArchivesAreServed(
+                deployment,
+                cluster.getStatusClient()
+                        .readStatuses(Node.listOperators(deployment, generation))
+                        .values());
 
         var announcement = new Announcement(
                 deployment.exchange().exchangeId(),
@@ -391,6 +396,7 @@ public final class Upgrade {
                     "generation=" + generation + " is announced or active; abort the handoff first");
         }
         if (generation == confirmedGeneration
+                && !RestoredClusters.isReplaced(deployment, generation, pendingGeneration)
                 && readReports(Node.listOperators(deployment, generation), StatusClient.COMMAND_TIMEOUT).stream()
                         .noneMatch(report -> report.handoff().canShutDown())) {
             throw new UserInputException(

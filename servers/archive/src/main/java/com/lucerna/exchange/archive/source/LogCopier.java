@@ -54,7 +54,7 @@ public final class LogCopier implements Agent {
     private final Network network;
     private final NanoClock clock;
     private final long holeTimeoutNs;
-    private final LongSupplier expiryTimeSupplier;
+    private final ExpiredPrefix expiredPrefix;
     private final Runnable wakeReader;
     private final EntryMerger merger;
     private final Map<SourceKey, LogSource> sources = new LinkedHashMap<>();
@@ -109,7 +109,7 @@ public final class LogCopier implements Agent {
             LongSupplier expiryTimeSupplier,
             Runnable wakeReader,
             HistoryCheck history) {
-        this.expiryTimeSupplier = expiryTimeSupplier;
+        expiredPrefix = new ExpiredPrefix(log.getDirectory(), expiryTimeSupplier);
         this.log = log;
         this.writer = writer;
         this.clusters = clusters;
@@ -163,8 +163,8 @@ public final class LogCopier implements Agent {
             return isObsolete;
         });
         List<LogRange> ranges = log.listRanges();
-        long firstPosition = ranges.isEmpty() ? 0 : getOwedStart(ranges.getFirst());
-        long continuousPosition = ranges.isEmpty() ? 0 : getOwedStart(ranges.getLast());
+        long firstPosition = ranges.isEmpty() ? 0 : expiredPrefix.getOwedStart(ranges.getFirst());
+        long continuousPosition = ranges.isEmpty() ? 0 : expiredPrefix.getOwedStart(ranges.getLast());
         for (LogSource each : sources.values()) {
             each.maintainLink(network, nowNs);
             boolean hasOtherHistory =
@@ -174,11 +174,6 @@ public final class LogCopier implements Agent {
                     firstPosition,
                     continuousPosition);
         }
-    }
-
-    /** A range that reaches back to the retention limit lacks nothing, like one that starts with the first entry. */
-    private long getOwedStart(LogRange range) {
-        return range.firstTimeMs() <= expiryTimeSupplier.getAsLong() ? 1 : range.firstPosition();
     }
 
     private boolean isUsable(LogSource current, long nowNs) {

@@ -72,7 +72,8 @@ final class BackupWriter {
                     DataLocation.locateBackup(directory, source.generation()),
                     "backup",
                     OfflineCommand.loadLogSettings(deployment),
-                    Long.MAX_VALUE);
+                    Long.MAX_VALUE,
+                    null);
             DataLocation.markBackupComplete(directory, history.getExchangeId(), source.generation());
             OfflineCommand.reportDamage(history, out);
             return "snapshot_epoch="

@@ -5,6 +5,7 @@ import com.lucerna.exchange.consensus.EntryType;
 import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
 import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.storage.SegmentedLog;
@@ -15,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a history as the data of an operator with an intact disk, verifying every chunk and entry on the way. */
 final class HistoryCopier {
@@ -31,13 +33,15 @@ final class HistoryCopier {
      *
      * @param maxCertifiedEpoch the last epoch after the snapshot whose certificate is copied. A later one may certify
      *     entries that the log lacks, and would contradict every operator that continues the log.
+     * @param addedEntry follows the copied entries, unless it is null
      */
     static void copyHistory(
             RecordedHistory history,
             DataLocation target,
             String ownerId,
             LogSettings settings,
-            long maxCertifiedEpoch) {
+            long maxCertifiedEpoch,
+            @Nullable LogEntry addedEntry) {
         history.findStartSnapshot().ifPresent(snapshot -> snapshot.copySnapshot(target.snapshotDirectory()));
         long lastEpoch = Math.max(
                 maxCertifiedEpoch,
@@ -51,6 +55,14 @@ final class HistoryCopier {
             for (long index = start.index() + 1; index <= source.getLastIndex() && source.tryRead(index); index++) {
                 appender.appendEntry(
                         source.getTerm(), source.getType(), source.getBuffer(), source.getOffset(), source.getLength());
+            }
+            if (addedEntry != null) {
+                appender.appendEntry(
+                        Math.max(start.term(), source.findTerm(source.getLastIndex())),
+                        EntryType.APPLICATION,
+                        addedEntry.getBuffer(),
+                        addedEntry.getOffset(),
+                        addedEntry.getLength());
             }
         });
         copyArchiveCoverage(history, target);

@@ -16,10 +16,12 @@ import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
 import java.nio.file.Files;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A starting state and the log that continues it. */
 final class RecordedHistory implements ReplaySource {
@@ -44,12 +46,21 @@ final class RecordedHistory implements ReplaySource {
                     .filter(this::verifyCertificate)
                     .ifPresent(certificate -> certificates.put(epoch, certificate));
         }
-        log = new OfflineLogReader(new DirectVolume(location.logDirectory()));
+        List<StoredSnapshot> snapshots = listCertifiedSnapshots(startEpoch);
+        long snapshotIndex = snapshots.stream()
+                .mapToLong(snapshot -> getOwnAddress(snapshot).index())
+                .max()
+                .orElse(0);
+        log = openLog(snapshotIndex);
         try {
+            // A log that ends early leads only to a state that a snapshot has passed.
+            boolean isLogBehind = log.getLastIndex() < snapshotIndex;
             boolean isFromGenesis = cluster.sourceGeneration() == 0
                     && log.getBaseIndex() == 0
+                    && !isLogBehind
                     && (startEpoch == null || startEpoch == 0);
-            startSnapshot = isFromGenesis ? null : chooseSnapshot(startEpoch);
+            startSnapshot =
+                    isFromGenesis ? null : chooseSnapshot(isLogBehind ? snapshots.reversed() : snapshots, startEpoch);
         } catch (RuntimeException e) {
             log.close();
             throw e;
@@ -143,13 +154,31 @@ final class RecordedHistory implements ReplaySource {
                 && certificate.isSignedBy(DeploymentIdentities.describeCluster(deployment.loadCluster(generation)));
     }
 
-    private StoredSnapshot chooseSnapshot(@Nullable Long startEpoch) {
-        LogEntry firstEntry = new EntryCursor(log, log.getBaseIndex()).readNextEntry();
-        long minPosition = firstEntry == null ? 0 : firstEntry.getPosition() - 1;
+    /** Steps over damage only if it keeps the log from reaching {@code snapshotIndex}. */
+    private OfflineLogReader openLog(long snapshotIndex) {
+        var volume = new DirectVolume(location.logDirectory());
+        var prefix = new OfflineLogReader(volume);
+        if (prefix.getDamage() == null || prefix.getLastIndex() >= snapshotIndex) {
+            return prefix;
+        }
+        LoggerFactory.getLogger(RecordedHistory.class)
+                .warn("{} has damaged entries that a snapshot supersedes: {}", location.name(), prefix.getDamage());
+        prefix.close();
+        return new OfflineLogReader(volume, snapshotIndex);
+    }
+
+    private List<StoredSnapshot> listCertifiedSnapshots(@Nullable Long startEpoch) {
         return StoredSnapshot.listSnapshots(location.snapshotDirectory()).stream()
                 .filter(snapshot -> !snapshot.isEvidence() && (startEpoch == null || snapshot.getEpoch() == startEpoch))
                 .filter(snapshot -> findCertifiedCheckpoint(snapshot.getEpoch())
                         .equals(Optional.of(snapshot.manifest().getCheckpoint())))
+                .toList();
+    }
+
+    private StoredSnapshot chooseSnapshot(List<StoredSnapshot> snapshots, @Nullable Long startEpoch) {
+        LogEntry firstEntry = new EntryCursor(log, log.getBaseIndex()).readNextEntry();
+        long minPosition = firstEntry == null ? 0 : firstEntry.getPosition() - 1;
+        return snapshots.stream()
                 .filter(snapshot -> getOwnAddress(snapshot).index() >= log.getBaseIndex()
                         && snapshot.manifest().getCheckpoint().inputPosition() >= minPosition)
                 .filter(snapshot -> startEpoch != null || snapshot.verifyChunks())

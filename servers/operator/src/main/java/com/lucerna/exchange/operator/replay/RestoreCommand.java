@@ -7,6 +7,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RegistryStatus;
@@ -155,8 +156,10 @@ public final class RestoreCommand extends OfflineCommand {
         ExchangeHistory previous = ExchangeHistory.loadHistory(deployment);
         long derivedId = Math.max(previous.historyId() + 1, state.getTimeMs());
         KeyChanges keys;
+        LogEntry lostAbort;
         try (HttpRegistry registry = HttpRegistry.createClient(deployment)) {
             keys = registry.getKeyChanges();
+            lostAbort = LostAbort.findEntry(state, registry.getClusters()).orElse(null);
         }
         var history = new ExchangeHistory(
                 Deployment.FORMAT_VERSION,
@@ -172,7 +175,7 @@ public final class RestoreCommand extends OfflineCommand {
                         .collect(Collectors.joining(",")));
         try (var transaction = new RestoreTransaction(deployment)) {
             new RestoreStager(deployment, transaction, history.historyId())
-                    .stageServers(location, targetIds, report.verifiedEpoch(), registered);
+                    .stageServers(location, targetIds, report.verifiedEpoch(), registered, lostAbort);
             finishRestore(transaction, transaction.commitRestore(formatArguments(), summary, history), out);
         }
     }

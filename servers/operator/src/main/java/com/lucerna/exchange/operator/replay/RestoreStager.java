@@ -6,6 +6,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.operator.service.LogAddress;
+import com.lucerna.exchange.operator.state.LogEntry;
 import com.lucerna.exchange.storage.LogSettings;
 import com.lucerna.exchange.storage.OfflineLogReader;
 import com.lucerna.exchange.volume.DirectVolume;
@@ -34,12 +35,14 @@ final class RestoreStager {
      *
      * @param verifiedEpoch the last registered epoch that {@code source} reproduces
      * @param registered the latest registered checkpoint, or null if there is none
+     * @param lostAbort the entry of {@link LostAbort}, or null
      */
     void stageServers(
             DataLocation source,
             List<Integer> operatorIds,
             long verifiedEpoch,
-            @Nullable CheckpointCertificate registered) {
+            @Nullable CheckpointCertificate registered,
+            @Nullable LogEntry lostAbort) {
         for (int index = 0; index < deployment.exchange().gateways().size(); index++) {
             stageGateway(Deployment.getGatewayName(index), source.generation());
         }
@@ -49,7 +52,8 @@ final class RestoreStager {
             for (int operatorId : operatorIds) {
                 DirectoryOwner owner = describeOwner(cluster, operatorId);
                 targets.add(stageOperator(owner, cluster));
-                HistoryCopier.copyHistory(history, targets.getLast(), owner.formatOwnerId(), settings, verifiedEpoch);
+                HistoryCopier.copyHistory(
+                        history, targets.getLast(), owner.formatOwnerId(), settings, verifiedEpoch, lostAbort);
             }
             long startEpoch =
                     history.findStartSnapshot().map(StoredSnapshot::getEpoch).orElse(0L);

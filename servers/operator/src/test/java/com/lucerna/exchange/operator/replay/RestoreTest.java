@@ -3,27 +3,45 @@ package com.lucerna.exchange.operator.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.CheckpointCertificate;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DirectoryOwner;
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PendingRestore;
 import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.handoff.ArchiveExpectation;
 import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.ownership.OperatorVolumes;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
+import com.lucerna.exchange.operator.state.ClusterState;
+import com.lucerna.exchange.operator.state.EntryKind;
+import com.lucerna.exchange.operator.state.HandoffPhase;
+import com.lucerna.exchange.operator.state.HandoffPlan;
+import com.lucerna.exchange.operator.state.LogEntry;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.ClusterRecord;
+import com.lucerna.exchange.settlement.DeploymentIdentities;
+import com.lucerna.exchange.storage.LogSettings;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
@@ -120,7 +138,7 @@ class RestoreTest {
         CheckpointCertificate registered = exchange.certifyEpoch(4);
         try (var transaction = new RestoreTransaction(exchange.deployment)) {
             new RestoreStager(exchange.deployment, transaction, HISTORY.historyId())
-                    .stageServers(source, List.of(0, 1), 4, registered);
+                    .stageServers(source, List.of(0, 1), 4, registered, null);
             transaction.finishRestore(transaction.commitRestore("operator-1-0", "", HISTORY));
         }
 
@@ -131,6 +149,85 @@ class RestoreTest {
                 assertThat(history.findStartCheckpoint()).hasValue(registered.checkpoint());
                 assertThat(history.getStartAddress()).isEqualTo(new LogAddress(1, 4, 1));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PENDING", "ABORTED"})
+    void repeatsAnAbortThatTheRegistryHolds(ClusterRecord.State registeredState) {
+        var plan = new HandoffPlan(8, 20, 2, RulesVersion.CURRENT, HandoffPlan.NONE.membershipDigest());
+        var buffer = new UnsafeBuffer(new byte[LogEntry.HEADER_BYTES + HandoffPlan.ENCODED_BYTES]);
+        LogEntry.putHeader(buffer, 0, EntryKind.ANNOUNCE, 1, 6, 5000);
+        plan.encode(buffer, LogEntry.HEADER_BYTES);
+        var announcement = new Announcement(
+                exchange.deployment.exchange().exchangeId(),
+                plan.announcementId(),
+                DeploymentIdentities.describeCluster(exchange.deployment.loadCluster(1)),
+                plan.rulesVersion(),
+                plan.handoffEpoch());
+        var clusters = new ClusterHistory(List.of(new ClusterRecord(announcement, null, registeredState)));
+        DataLocation backup = DataLocation.locateBackup(directory.resolve("backup"), 1);
+        try (var history = new RecordedHistory(exchange.deployment, source, null)) {
+            LogSettings settings = OfflineCommand.loadLogSettings(exchange.deployment);
+            HistoryCopier.copyHistory(
+                    history, backup, "backup", settings, 3, new LogEntry().wrap(buffer, 0, buffer.capacity()));
+        }
+
+        try (var transaction = new RestoreTransaction(exchange.deployment)) {
+            LogEntry lostAbort =
+                    LostAbort.findEntry(replayState(backup), clusters).orElse(null);
+            new RestoreStager(exchange.deployment, transaction, HISTORY.historyId())
+                    .stageServers(backup, List.of(0), 3, null, lostAbort);
+            transaction.finishRestore(transaction.commitRestore("backup", "", HISTORY));
+        }
+
+        assertThat(replayState(source).getPhase())
+                .isEqualTo(
+                        registeredState == ClusterRecord.State.ABORTED ? HandoffPhase.ABORTED : HandoffPhase.ANNOUNCED);
+    }
+
+    private ClusterState replayState(DataLocation location) {
+        try (var history = new RecordedHistory(exchange.deployment, location, null)) {
+            return new Replayer(history, _ -> Optional.empty(), new PrintWriter(Writer.nullWriter()))
+                    .replayHistory(Long.MAX_VALUE, (_, _, _, _) -> {})
+                    .state();
+        }
+    }
+
+    /** The log has three segments, and the snapshot is in the last. */
+    @ParameterizedTest(name = "segmentIndex={0} fileOffset={1}")
+    @CsvSource({"0, 1030, 400", "2, 1030, 400", "0, 47, 400", "2, 47, 380"})
+    void readsPastDamageThatASnapshotSupersedes(
+            int segmentIndex, int fileOffset, long lastPosition, @TempDir Path otherDirectory) throws IOException {
+        var otherExchange = new RecordedExchange(otherDirectory);
+        DataLocation operator = otherExchange.writeOperator(0, 400, 380);
+        Path segment = Directories.listChildren(operator.logDirectory()).stream()
+                .filter(file -> file.getFileName().toString().startsWith("segment-"))
+                .sorted()
+                .filter(RestoreTest::hasEntries)
+                .toList()
+                .get(segmentIndex);
+        byte[] content = Files.readAllBytes(segment);
+        content[fileOffset] ^= (byte) 0x80;
+        Files.write(segment, content);
+
+        try (var history = new RecordedHistory(otherExchange.deployment, operator, null)) {
+            assertThat(history.findStartSnapshot().map(StoredSnapshot::getEpoch))
+                    .hasValue(380L);
+            ReplaySource.Entries entries = history.openEntries();
+            long position = 380;
+            for (LogEntry entry; (entry = entries.readNextEntry()) != null; ) {
+                assertThat(entry.getPosition()).isEqualTo(++position);
+            }
+            assertThat(position).isEqualTo(lastPosition);
+        }
+    }
+
+    private static boolean hasEntries(Path segment) {
+        try {
+            return Files.readAllBytes(segment)[47] != 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -183,7 +280,8 @@ class RestoreTest {
         try (var transaction = new RestoreTransaction(deployment)) {
             transaction.finishRestore(PendingRestore.findRestore(deployment).orElseGet(() -> {
                 new RestoreStager(deployment, transaction, HISTORY.historyId())
-                        .stageServers(DataLocation.resolveSource(deployment, "operator-1-0"), List.of(0), 3, null);
+                        .stageServers(
+                                DataLocation.resolveSource(deployment, "operator-1-0"), List.of(0), 3, null, null);
                 return transaction.commitRestore("operator-1-0", "first\n\"second\" \\", HISTORY);
             }));
         }

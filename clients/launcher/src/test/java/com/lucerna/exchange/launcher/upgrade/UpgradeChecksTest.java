@@ -1,0 +1,81 @@
+package com.lucerna.exchange.launcher.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.DirectoryOwner;
+import com.lucerna.exchange.config.ExchangeHistory;
+import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.launcher.DeploymentPlan;
+import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.launcher.provision.Provisioner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class UpgradeChecksTest {
+    private Deployment deployment;
+
+    @BeforeEach
+    void createTwoClusters(@TempDir Path directory) {
+        deployment = DeploymentBuilder.createDeployment(directory, DeploymentPlan.createLocal(3, 1, 1, 60_000));
+        DeploymentBuilder.addGeneration(
+                deployment,
+                Collections.nCopies(3, DeploymentPlan.LOOPBACK),
+                1,
+                RulesVersion.CURRENT,
+                Provisioner.createProvisioner(null));
+    }
+
+    @Test
+    void oldClusterIsReplacedOnlyByARestoreOfItsSuccessor() throws IOException {
+        claimDirectory(1);
+        claimDirectory(2);
+        assertThat(RestoredClusters.isReplaced(deployment, 1, 2)).isFalse();
+
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 7, 7, 0, 0).saveHistory(deployment);
+        claimDirectory(2);
+        assertThat(RestoredClusters.isReplaced(deployment, 1, 2)).isTrue();
+        assertThat(RestoredClusters.isReplaced(deployment, 1, 0)).isFalse();
+
+        claimDirectory(1);
+        assertThat(RestoredClusters.isReplaced(deployment, 1, 2))
+                .as("a restore of the old cluster, which also resets its standby")
+                .isFalse();
+    }
+
+    @Test
+    void refusesAClusterThatServesNoArchiveWhileTheExchangeHasOne() throws IOException {
+        List<JsonNode> firstRelease = List.of(JsonMapper.shared().valueToTree(Map.of("generation", 2)));
+        List<JsonNode> laterRelease = List.of(JsonMapper.shared().valueToTree(Map.of("service", Map.of())));
+        DeploymentBuilder.addArchive(deployment, DeploymentPlan.LOOPBACK);
+
+        assertThatThrownBy(() -> FirstArchive.checkArchivesAreServed(deployment, firstRelease))
+                .hasMessageContaining("serves no archive");
+        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, laterRelease))
+                .doesNotThrowAnyException();
+
+        for (int id : deployment.listArchiveIds()) {
+            Files.delete(deployment.directory().resolve("archive-" + id + ".toml"));
+        }
+        assertThatCode(() -> FirstArchive.checkArchivesAreServed(deployment, firstRelease))
+                .doesNotThrowAnyException();
+    }
+
+    private void claimDirectory(int generation) throws IOException {
+        DirectoryOwner owner = DirectoryOwner.describeOperator(deployment, deployment.loadCluster(generation), 0);
+        Path directory = deployment.getDataDirectory(owner.node());
+        Files.deleteIfExists(directory.resolve(DirectoryOwner.FILE_NAME));
+        owner.claimDirectory(directory);
+    }
+}
