@@ -178,14 +178,17 @@ final class RecordedHistory implements ReplaySource {
     private StoredSnapshot chooseSnapshot(List<StoredSnapshot> snapshots, @Nullable Long startEpoch) {
         LogEntry firstEntry = new EntryCursor(log, log.getBaseIndex()).readNextEntry();
         long minPosition = firstEntry == null ? 0 : firstEntry.getPosition() - 1;
-        return snapshots.stream()
+        List<StoredSnapshot> candidates = snapshots.stream()
                 .filter(snapshot -> getOwnAddress(snapshot).index() >= log.getBaseIndex()
                         && snapshot.manifest().getCheckpoint().inputPosition() >= minPosition)
-                .filter(snapshot -> startEpoch != null || snapshot.verifyChunks())
+                .toList();
+        // The last one has no alternative, and its first use reports any damage.
+        return candidates.stream()
+                .filter(snapshot -> snapshot.equals(candidates.getLast()) || snapshot.verifyChunks())
                 .findFirst()
                 .orElseThrow(() -> new UserInputException(location.name() + " has no majority-signed snapshot"
                         + (startEpoch == null ? "" : " of epoch=" + startEpoch)
-                        + " that is intact and that its log continues: the log starts after index="
+                        + " that its log continues: the log starts after index="
                         + log.getBaseIndex()));
     }
 
