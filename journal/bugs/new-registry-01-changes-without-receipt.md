@@ -14,4 +14,9 @@ both lose it, every disk is as if it had never been made, and no check can tell 
 transfer before a majority of operators has synced its receipt. That ends claims during an outage of the cluster, which is when they
 matter most. Waiting only while operators answer would again let a timeout end a safety check.
 
+That fix was designed a second time, and again not built. An operator fetches a receipt at one poll and shows that it has saved it at the next, so each
+claim would wait 200 to 400 ms, and every claim during a loss of the majority would end with an unknown outcome. That ordinary fault would break a promise, to
+cover a rollback of two disks in which the first payment leaves the wallet too, so that no money is created. A mark of the last claim beside the registry's keys
+would detect old data directories, but not the old disk images or the lost hosts that are the usual reason for two old copies.
+
 **Test.** `JournalConfirmationTest.paysNoClaimAgainThatNoReceiptCovers`, an expected failure.

@@ -1,6 +1,6 @@
 # review-09: four smaller faults in the archive
 
-State: fixed, but without tests of its own. The four need a failing disk or a power loss, which the archive's tests cannot inject.
+State: fixed.
 
 A model review found them by reading.
 
@@ -12,3 +12,6 @@ A model review found them by reading.
 | Any I/O error removed a snapshot from the catalog as damaged | Only invalid content does. Other errors raise an alarm, and the read is repeated |
 
 The first fix costs a copy of up to 64 MiB at each start.
+
+`DurabilityTest` shows the first, second and fourth: by the file's identity, by the order of the syncs in a flight recording, and with a file that
+cannot be read. `HistoryIndexTest.repeatsAFailedWriteJustBeforeAHole` shows the third.

@@ -51,6 +51,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
@@ -72,6 +73,7 @@ final class ArchivedHistory implements AutoCloseable {
     private long timeNs;
     long expiryTimeMs;
     boolean isAlarmExpected;
+    int failingWriteCount;
 
     ArchivedHistory(Path directory, long seed, int batchCount) throws IOException {
         this(directory, seed, batchCount, RulesVersion.CURRENT);
@@ -223,6 +225,11 @@ final class ArchivedHistory implements AutoCloseable {
         waitUntilIndexed();
     }
 
+    /** Lets the indexer repeat a failed attempt at once. */
+    void skipRetryDelay() {
+        timeNs += TimeUnit.MINUTES.toNanos(1);
+    }
+
     void restartIndexer() {
         indexer.onClose();
         indexer = createIndexer();
@@ -247,8 +254,16 @@ final class ArchivedHistory implements AutoCloseable {
                 store,
                 () -> expiryTimeMs,
                 Runnable::run,
-                Runnable::run,
+                this::executeWrite,
                 () -> timeNs);
+    }
+
+    private void executeWrite(Runnable task) {
+        if (failingWriteCount > 0) {
+            failingWriteCount--;
+            throw new IllegalStateException("the test fails this write");
+        }
+        task.run();
     }
 
     private RestoredEpoch createState(long position) {

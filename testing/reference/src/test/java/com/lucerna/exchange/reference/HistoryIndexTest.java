@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -91,6 +92,31 @@ final class HistoryIndexTest {
                 assertThat(gap.toTimeMs()).isEqualTo(history.getTimeMs(300));
             });
         }
+    }
+
+    @Test
+    void repeatsAFailedWriteJustBeforeAHole() throws IOException {
+        List<List<HistoryPage.Gap>> gaps = new ArrayList<>();
+        for (int failingWriteCount : List.of(0, 1)) {
+            try (var history = new ArchivedHistory(directory.resolve("failing-" + failingWriteCount), 3, BATCH_COUNT)) {
+                history.archiveEntries(0, 100);
+                history.statePositions.add(300L);
+                for (int position : IntStream.concat(IntStream.rangeClosed(101, 120), IntStream.of(301))
+                        .toArray()) {
+                    history.writer.appendEntry(history.getEntry(position));
+                }
+                history.failingWriteCount = failingWriteCount;
+                history.isAlarmExpected = true;
+                history.indexer.doWork();
+                assertThat(history.failingWriteCount).isZero();
+
+                history.skipRetryDelay();
+                history.appendEntries(301, history.getEntryCount());
+                gaps.add(history.readPage(0, HistoryQuery.TRADES).gaps());
+            }
+        }
+
+        assertThat(gaps.getLast()).hasSize(1).isEqualTo(gaps.getFirst());
     }
 
     @Test
