@@ -22,6 +22,9 @@ The accepted ranges of the other settings of all servers were read against their
 | `max_link_queue_bytes` | At 1 MiB it was below the 4 MiB that replication keeps in flight, so a slow link between operators was closed for no fault. Those links now get at least 8 MiB |
 | The others of `[operator]`, `[log]`, `[snapshot]`, `[gateway]`, `[web]` and `[archive]` | No value was found that stops a server. Extreme ones cause explicit refusals or slow service |
 
+A cluster with most keys at their lowest values, and one with most at their highest, each traded at 500 requests a second through the loss of the
+leader's disk. A first version refused small segments in `backup` and `restore` too, which their tests showed.
+
 **Cost.** `max_batch_bytes` above 64 KiB has no further effect.
 
 **Tests.** `FatalInputTest.fullFrameOfOrdersStopsNoOperatorWithASmallMaxPayload`, `InputQueueTest` and `SettingsRangeTest`. The limit of the links has
