@@ -3,10 +3,15 @@ package com.lucerna.exchange.registry;
 import com.lucerna.exchange.checkpoint.Digest;
 import com.lucerna.exchange.registry.journal.JournaledTables;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import java.util.Comparator;
 import java.util.Optional;
 
-/** Issues receipts, and keeps the one that proves the largest loss of entries. The caller holds a transaction. */
+/** Issues receipts, and keeps the latest one that proves a loss of entries. The caller holds a transaction. */
 final class Receipts {
+    /** An accepted loss shortens the journal, so the entry count orders only the receipts between two of them. */
+    private static final Comparator<JournalReceipt> ISSUE_ORDER =
+            Comparator.comparingLong(JournalReceipt::lossCount).thenComparingLong(JournalReceipt::entryCount);
+
     private final JournaledTables tables;
     private final Ledger ledger;
     private final Digest secret;
@@ -31,7 +36,7 @@ final class Receipts {
     }
 
     void checkReceipt(JournalReceipt receipt) {
-        if (receipt.entryCount() > findLostReceipt().orElse(JournalReceipt.NONE).entryCount() && provesLoss(receipt)) {
+        if (ISSUE_ORDER.compare(receipt, findLostReceipt().orElse(JournalReceipt.NONE)) > 0 && provesLoss(receipt)) {
             lostReceipt = receipt;
         }
     }

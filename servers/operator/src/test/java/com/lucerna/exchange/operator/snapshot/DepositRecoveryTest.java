@@ -18,6 +18,7 @@ import com.lucerna.exchange.settlement.DepositReceipt;
 import com.lucerna.exchange.settlement.DepositReceiptFile;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -189,6 +191,26 @@ class DepositRecoveryTest {
         assertThat(registry.getWallet(ACCOUNT_ID).balance())
                 .as("the wallet after the repeated funding")
                 .isZero();
+    }
+
+    @Test
+    void oneAcceptanceEndsASecondReturnToTheSameBackup() {
+        LongStream.rangeClosed(1, 10).forEach(requestId -> depositFunds(requestId, 1));
+        new ReceiptFile(registry, directory).renewReceipt();
+        rollBackAndPresentReceipts(directory);
+        JournalReceipt firstLoss = registry.findLostReceipt().orElseThrow();
+        registry.acceptLoss();
+        depositFunds(11, 1);
+        new ReceiptFile(registry, directory).renewReceipt();
+        List<Deposit> confirmed = readDeposits();
+        rollBackAndPresentReceipts(directory);
+        // The registry has saved this receipt, which covers more entries than the later one.
+        assertThatThrownBy(() -> registry.renewReceipt(firstLoss)).hasMessageContaining("lack confirmed entries");
+
+        registry.acceptLoss();
+
+        new ReceiptFile(registry, directory).renewReceipt();
+        assertThat(readDeposits()).isEqualTo(confirmed);
     }
 
     @Test
