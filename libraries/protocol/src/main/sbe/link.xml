@@ -224,6 +224,7 @@
     <field name="noticeIndex" id="41" type="OptionalInt64" sinceVersion="3" description="Unless 0, the receiver sends its shards a CommitNotice of this entry of the sender's log"/>
     <field name="archiveFirstPosition" id="42" type="OptionalInt64" sinceVersion="3" description="The highest firstPosition of an ArchiveReport that the sender counts, or 0 if it knows none"/>
     <field name="archiveContinuousPosition" id="43" type="OptionalInt64" sinceVersion="3" description="Likewise for continuousPosition"/>
+    <field name="archivedPosition" id="44" type="OptionalInt64" sinceVersion="3" description="The highest one that the sender has counted"/>
   </sbe:message>
   <!-- From each candidate operator to each source operator, periodically. It pins the source's log from the start of
        neededEpoch (0: all of it). announcementId is that of a pending handoff to the sender's cluster, or 0. isReady

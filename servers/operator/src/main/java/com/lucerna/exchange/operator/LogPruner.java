@@ -34,7 +34,10 @@ final class LogPruner {
         SnapshotStatus status = parts.snapshots.getStatus();
         long index =
                 Math.min(status.prunableIndex(), parts.replica.getProgress().getVerifiedIndex());
-        index = Math.min(index, parts.candidates.getArchivePin().getPrunableIndex());
+        // The source cluster keeps what a standby has imported, so that pin lasts only while space does.
+        if (!parts.replica.isLoaded() || parts.replica.getControlEntries().isActivated()) {
+            index = Math.min(index, parts.candidates.getArchivePin().getPrunableIndex());
+        }
         if (!parts.logSpace.isClosedToPins()) {
             if (parts.candidates.isPinning(status.certifiedEpoch())) {
                 return;

@@ -154,6 +154,10 @@ public final class ArchivePin {
         recordArchivedPosition(position);
     }
 
+    long getArchivedPosition() {
+        return archivedPosition;
+    }
+
     public void recordArchivedPosition(long position) {
         isEnabled = true;
         long previousEpoch = neededEpoch;

@@ -101,6 +101,7 @@ public final class CandidateLinks extends FrameListener {
                 writer.begin(statusEncoder)
                         .archiveFirstPosition(hasCoverage ? coverage.firstPosition() : 0)
                         .archiveContinuousPosition(hasCoverage ? coverage.continuousPosition() : 0)
+                        .archivedPosition(archivePin.getArchivedPosition())
                         .verifiedPosition(isRecovered ? executionProgress.getVerifiedPosition() : 0)
                         .verifiedTimeMs(executionProgress.getVerifiedTimeMs())
                         .isLeader(FrameWriter.toFlag(isLeader))

@@ -382,6 +382,10 @@ public final class LogImporter implements OperatorLink.Handler {
                 health.recordSourcePosition(getHighestSourcePosition(), clock.nanoTime());
                 if (replica.isLoaded() && !controlEntries.isActivated()) {
                     archivePin.inheritCoverage(status.archiveFirstPosition(), status.archiveContinuousPosition());
+                    // An archive may learn of this cluster only from its announcement.
+                    if (status.archivedPosition() > 0) {
+                        archivePin.recordArchivedPosition(status.archivedPosition());
+                    }
                 }
                 if (status.noticeIndex() > 0) {
                     commitReceiver.relayCommitNotice(status.noticeTerm(), status.noticeIndex());

@@ -39,6 +39,32 @@ class ArchiveOutageTest {
         });
     }
 
+    /** On separate hosts, an archive learns of a new cluster only from its announcement. */
+    @ParameterizedTest(name = "isSourceArchived={0}")
+    @ValueSource(booleans = {false, true})
+    void standbyThatNoArchiveReachesFreesItsLog(boolean isSourceArchived) {
+        assertPasses(3, 500, simulation -> {
+            simulation.workload.setTrading(true);
+            List<OperatorServer> blue = simulation.getActiveCluster().getOperators();
+            var upgrade = new Upgrade(simulation, 3);
+            upgrade.startGreen();
+            OperatorServer standby = upgrade.green.getOperators().getFirst();
+            standby.expectArchive();
+            Runnable repair = isSourceArchived ? () -> {} : standby.limitLogSpace(2 << 20);
+            long lastIndex = standby.createReport().log().lastIndex();
+
+            for (int count = 0; count < 60; count++) {
+                if (isSourceArchived) {
+                    blue.forEach(OperatorServer::reportArchivedLog);
+                }
+                simulation.runForMs(50);
+            }
+
+            assertThat(standby.createReport().log().baseIndex()).isGreaterThan(lastIndex);
+            repair.run();
+        });
+    }
+
     private static long readBaseIndex(Simulation simulation) {
         return Scripts.getLeader(simulation).createReport().log().baseIndex();
     }
