@@ -2,17 +2,25 @@
 
 State: open.
 
-Known from the load tests, which had marked gaps at 600,000 requests a second. They were not repeated after the fix of `kb23`, so the share
-of those gaps that has this cause is not known.
+It is fixed for `MARKET` and `ACCOUNT`, and remains for `FILLS`, the administrator's feed.
 
-**Trigger.** One stream has more than `max_replay_record_count` events while its subscriber changes its source. A shard leaves a silent relay
-after 300 ms, and a lagging one after about a second. By calculation that takes 130,000 to 430,000 events a second in one stream.
+Known from the load tests, which had marked gaps at 600,000 requests a second.
+
+**Trigger.** One stream has more than `max_replay_record_count` events while its subscriber is away or changes its source.
 
 **Effect.** A marked `GAP`. No event is skipped silently.
 
-**Cause.** The feed agent collects and copies a whole replay in one duty cycle, and the engine stops if that agent falls behind. The limit bounds that time.
+**Cause.** The feed agent collected and copied a whole replay in one duty cycle, and the engine stops if that agent falls behind. The limit bounded that time.
 
-**Why it is open.** No fix was tried in code. A higher limit alone would let any client stall an operator, and would exceed the 16 MiB at
-which a gateway closes a slow reader. A fix needs replays that are paced by the reader, through the operator, each relay and the gateway.
+**Fix.** A stream keeps the address of every 4,096th record. A long replay sends one such chunk in a duty cycle in which the pipeline is empty and the link has under 256 KiB queued,
+and then joins the live subscribers. Meanwhile the link claims no position. If the ring overwrites the next chunk, the link closes, and the repeated subscription gets the gap.
+A gateway or relay pauses a replay whose reader has 8 MiB unread, and requests the rest later. No message changes.
 
-**Test.** `StreamHistoryTest.replaysEveryRecordThatItHolds`, an expected failure.
+**Why `FILLS` stays open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
+replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol, which was not attempted. The archive has all fills.
+
+**Cost.** 8 bytes for each stream, and a counter for each record. A live subscriber is not paused: if a change of source replays more than 16 MiB faster than it reads, it is closed as a slow reader, and resumes
+without a gap. A gateway of an earlier release does the same to any long replay.
+
+**Tests.** `StreamHistoryTest`, `FeedAgentTest.sendsALongReplayInChunksAndThenTheLiveRecords` and `FeedTest.pausesTheReplayOfASlowReaderWithoutDelayingAnother`.
+`FeedAgentTest.replaysEveryFillThatItHolds` is an expected failure.

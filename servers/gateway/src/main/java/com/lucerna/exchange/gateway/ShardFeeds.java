@@ -21,6 +21,9 @@ final class ShardFeeds {
      */
     private static final long MIN_PUBLISH_INTERVAL_NS = MICROSECONDS.toNanos(800);
 
+    /** Well below the queue at which a relay closes a link. */
+    private static final long MAX_REPLAY_QUEUE_BYTES = 8 << 20;
+
     private final Feeds operatorFeeds;
     private final @Nullable Feeds relayedFeeds;
     private final FeedRelay relay;
@@ -38,8 +41,10 @@ final class ShardFeeds {
                 new RelayNetwork(context.network(), gateway::deriveObserverKey),
                 context.clock());
         nextPublishNs = context.clock().nanoTime();
+        long maxReplayQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_REPLAY_QUEUE_BYTES);
         var dispatcher = new ReplyDispatcher(listener);
-        operatorFeeds = new Feeds(context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher);
+        operatorFeeds = new Feeds(
+                context, relayContext, cluster, new OperatorSelector(cluster), random, dispatcher, maxReplayQueueBytes);
         relayedFeeds = gateway.getRelays().isEmpty()
                 ? null
                 : new Feeds(
@@ -48,7 +53,8 @@ final class ShardFeeds {
                         cluster,
                         new RelaySelector(relayContext, gateway.getRelays(), cluster),
                         random,
-                        dispatcher);
+                        dispatcher,
+                        maxReplayQueueBytes);
         relay = new FeedRelay(
                 relayedFeeds == null ? operatorFeeds : relayedFeeds, cluster, context.historyId(), context.clock());
     }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,6 +135,49 @@ class FeedTest {
         publishThrough(2);
         assertThat(slow.takeReceived()).endsWith("event 1", "closing SLOW_READER");
         assertThat(fast.takeReceived()).endsWith("event 1", "event 2");
+    }
+
+    @Test
+    void pausesTheReplayOfASlowReaderWithoutDelayingAnother() {
+        int eventCount = 5_000;
+        publishThrough(eventCount);
+        TestClient slow = fixture.logIn(1, 0);
+        TestClient fast = fixture.logIn(2, 0);
+        slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() - 50_000;
+        slow.subscribe(FeedKind.MARKET, 1);
+        fast.subscribe(FeedKind.MARKET, 1);
+        fixture.advance(50);
+        publishThrough(eventCount + 1);
+
+        List<String> expected = Stream.concat(
+                        Stream.of("MARKET ACTIVE 1"),
+                        IntStream.rangeClosed(1, eventCount + 1).mapToObj(sequence -> "event " + sequence))
+                .toList();
+        assertThat(fast.takeReceived()).isEqualTo(expected);
+        List<String> slowFrames = new ArrayList<>(slow.takeReceived());
+        assertThat(slowFrames.size()).isLessThan(1_000);
+
+        slow.link.unreadBytes = 0;
+        fixture.advance(50);
+        slowFrames.addAll(slow.takeReceived());
+        assertThat(slowFrames).isEqualTo(expected);
+        assertThat(fixture.getFeedOperator().feedPort.countSubscriptions()).isOne();
+    }
+
+    @Test
+    void reportsAGapIfTheEventsOfAPausedReplayExpire() {
+        publishThrough(1_000);
+        TestClient slow = fixture.logIn(1, 0);
+        slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() / 2;
+        slow.subscribe(FeedKind.MARKET, 1);
+        fixture.advance(50);
+        slow.takeReceived();
+        fixture.operators.forEach(operator -> operator.feedPort.oldestSequence = 1_000);
+
+        slow.link.unreadBytes = 0;
+        fixture.advance(50);
+        publishThrough(1_001);
+        assertThat(slow.takeReceived()).containsExactly("MARKET GAP 1001", "event 1001");
     }
 
     @Test

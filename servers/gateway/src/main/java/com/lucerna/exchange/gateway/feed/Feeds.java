@@ -51,6 +51,7 @@ public final class Feeds {
     private final FillStream fills = new FillStream(liveChannel, bulkChannel);
     private final ArrayDeque<Runnable> sequenceQueryRetries = new ArrayDeque<>();
     private final BlockPublisher publisher = new BlockPublisher();
+    private final ReplayPacer replayPacer;
     private final DepthFeed depth;
     private final StallTimer stallTimer;
     private final StreamRecordsDecoder recordsDecoder = new StreamRecordsDecoder();
@@ -70,7 +71,9 @@ public final class Feeds {
             ClusterLinks cluster,
             FeedSourceSelector selector,
             RandomGenerator random,
-            QueryListener queryListener) {
+            QueryListener queryListener,
+            long maxReplayQueueBytes) {
+        replayPacer = new ReplayPacer(maxReplayQueueBytes);
         this.selector = selector;
         this.context = context;
         this.relayContext = relayContext;
@@ -86,8 +89,8 @@ public final class Feeds {
         long streamId = getStreamId(kind.value(), key);
         SequencedStream stream = streams.get(streamId);
         if (stream == null) {
-            stream =
-                    new SequencedStream(kind, key, liveChannel, bulkChannel, publisher, () -> streams.remove(streamId));
+            stream = new SequencedStream(
+                    kind, key, liveChannel, bulkChannel, publisher, replayPacer, () -> streams.remove(streamId));
             streams.put(streamId, stream);
         }
         return stream.subscribe(sink, fromSequence);
@@ -160,6 +163,7 @@ public final class Feeds {
         stallTimer.addSample(isWorking(nowNs), getSourcePosition(), nowNs);
         depth.sendDueQueries(nowNs);
         fills.reportProgress();
+        replayPacer.resumeReplays();
         while (!sequenceQueryRetries.isEmpty()) {
             sequenceQueryRetries.removeFirst().run();
         }

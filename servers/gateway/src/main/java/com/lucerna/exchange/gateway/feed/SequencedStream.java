@@ -75,6 +75,9 @@ final class SequencedStream {
         /** Whether it needs a replay that has not been requested yet. */
         boolean awaitsRequest;
 
+        /** Whether its replay waits for its sink. It is then in no upstream but counts for the live one, and gets no event. */
+        boolean isPaused;
+
         Subscriber(FeedSink sink, long nextSequence) {
             super(sink);
             this.nextSequence = nextSequence;
@@ -113,6 +116,7 @@ final class SequencedStream {
     private final Upstream replay;
     private final SubscriptionList<Subscriber> subscribers = new SubscriptionList<>();
     private final BlockPublisher publisher;
+    private final ReplayPacer pacer;
     private boolean isReplayDue;
     /** Consecutive events of {@link #blockSource} from {@link #blockSequence} on, which no other field reflects yet. */
     private @Nullable EventBlock block;
@@ -126,8 +130,10 @@ final class SequencedStream {
             FeedChannel liveChannel,
             FeedChannel replayChannel,
             BlockPublisher publisher,
+            ReplayPacer pacer,
             Runnable onUnused) {
         this.publisher = publisher;
+        this.pacer = pacer;
         this.kind = kind;
         this.key = key;
         this.onUnused = onUnused;
@@ -150,13 +156,31 @@ final class SequencedStream {
         } else if (live.willDeliver(fromSequence)) {
             subscriber.announce(SubscriptionStatus.ACTIVE, fromSequence);
         } else {
-            subscriber.source = replay;
-            subscriber.awaitsRequest = true;
-            replay.subscriberCount++;
-            replay.resumePosition = 0;
-            requestReplay();
+            startReplay(subscriber);
         }
         return subscriber;
+    }
+
+    private void startReplay(Subscriber subscriber) {
+        subscriber.source = replay;
+        subscriber.awaitsRequest = true;
+        replay.subscriberCount++;
+        replay.resumePosition = 0;
+        requestReplay();
+    }
+
+    private void pauseReplay(Subscriber subscriber) {
+        subscriber.isPaused = true;
+        subscriber.source = live;
+        subscriber.awaitsRequest = false;
+        replay.release();
+        pacer.addPaused(subscriber, () -> {
+            publishBlock();
+            subscriber.isPaused = false;
+            if (!live.willDeliver(subscriber.nextSequence)) {
+                startReplay(subscriber);
+            }
+        });
     }
 
     /** At most one request is in flight, so a burst of resumes costs the operator two replays and starves nobody. */
@@ -261,7 +285,7 @@ final class SequencedStream {
         long retrySequence = isReplayRefused ? deferLaterResumes(requestedSequence) : UNKNOWN;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
-            if (subscriber.source.equals(upstream) && !subscriber.awaitsRequest) {
+            if (subscriber.source.equals(upstream) && !subscriber.awaitsRequest && !subscriber.isPaused) {
                 announceStart(subscriber, upstream.nextSequence, hasGap);
             }
             subscriber.leaveReplayIfCaughtUp();
@@ -332,8 +356,12 @@ final class SequencedStream {
             firstNewSequence = Math.max(blockSequence, blockSource.nextSequence);
             blockSource.nextSequence = Math.max(endSequence, blockSource.nextSequence);
         }
+        boolean hasPaused = false;
         for (int index = 0; index < subscribers.getSize(); index++) {
             Subscriber subscriber = subscribers.get(index);
+            if (subscriber.isPaused) {
+                continue;
+            }
             long resumeSequence = Math.max(firstNewSequence, subscriber.minSequence);
             long firstSequence = Math.max(blockSequence, subscriber.minSequence);
             if (subscriber.nextSequence < firstSequence
@@ -349,10 +377,19 @@ final class SequencedStream {
                     && subscriber.nextSequence < endSequence) {
                 subscriber.sink.sendEvents(events, (int) (subscriber.nextSequence - blockSequence));
                 subscriber.nextSequence = endSequence;
+                subscriber.leaveReplayIfCaughtUp();
+                if (subscriber.source.equals(replay) && pacer.isCongested(subscriber.sink)) {
+                    pauseReplay(subscriber);
+                    hasPaused = true;
+                }
             }
             subscriber.leaveReplayIfCaughtUp();
         }
         publisher.releaseBlock(events);
+        if (hasPaused && replay.subscriberCount > 0) {
+            // The other subscribers may be far ahead of the paused one.
+            requestReplay();
+        }
     }
 
     private Upstream getUpstream(FeedChannel channel) {

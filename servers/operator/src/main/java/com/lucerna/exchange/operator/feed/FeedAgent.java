@@ -43,6 +43,8 @@ public final class FeedAgent extends FrameListener implements Agent {
     /** Beyond this many replayed records, the next replay waits until the pipeline is empty. */
     private static final int MAX_REPLAYED_RECORDS = 4096;
 
+    private static final int MAX_REPLAY_QUEUE_BYTES = 256 << 10;
+
     private final OperatorSpec spec;
     private final Network network;
     private final NanoClock clock;
@@ -104,7 +106,7 @@ public final class FeedAgent extends FrameListener implements Agent {
 
     @Override
     public int doWork() {
-        int workCount = network.poll() + publishSlots() + sendReplies() + sendStatusIfDue();
+        int workCount = network.poll() + publishSlots() + continueReplays() + sendReplies() + sendStatusIfDue();
         if (replayedRecordCount > 0 && pipeline.peekUnpublished() == null) {
             replayedRecordCount = 0;
             links.forEach(feedLink -> feedLink.setPausedAfterReplay(false));
@@ -120,6 +122,21 @@ public final class FeedAgent extends FrameListener implements Agent {
                     && !links.get(i).isPausedAfterReplay());
         }
         return workCount;
+    }
+
+    /** Long replays yield to the pipeline, and are paced by their links. */
+    private int continueReplays() {
+        long maxQueuedBytes = Math.min(MAX_REPLAY_QUEUE_BYTES, spec.settings().maxLinkQueueBytes() / 16);
+        int chunkCount = 0;
+        if (pipeline.peekUnpublished() == null) {
+            for (int i = 0; i < links.size(); i++) {
+                FeedLink feedLink = links.get(i);
+                if (feedLink.getLink().getQueuedBytes() < maxQueuedBytes && router.continueReplay(feedLink)) {
+                    chunkCount++;
+                }
+            }
+        }
+        return chunkCount;
     }
 
     private int publishSlots() {

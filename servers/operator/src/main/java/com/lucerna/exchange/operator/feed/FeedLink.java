@@ -4,9 +4,13 @@ import com.lucerna.exchange.operator.link.DataFrameBuilder;
 import com.lucerna.exchange.operator.link.Watermark;
 import com.lucerna.exchange.protocol.sbe.StreamRecordsEncoder;
 import com.lucerna.exchange.transport.Link;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One gateway connection to the feed port, with its subscriptions and the records that await the next frame. */
 final class FeedLink {
@@ -14,6 +18,10 @@ final class FeedLink {
     private final Watermark watermark;
     private final DataFrameBuilder<StreamRecordsEncoder> records = new DataFrameBuilder<>(new StreamRecordsEncoder());
     private final Set<Stream> streams = new LinkedHashSet<>();
+
+    /** The address of the last record sent of each long replay, in the order of their turns. */
+    private final SequencedMap<Stream, Long> sentAddressesByReplay = new LinkedHashMap<>();
+
     private boolean isPausedAfterReplay;
 
     FeedLink(Link link, Watermark watermark) {
@@ -38,7 +46,18 @@ final class FeedLink {
         stream.addSubscriber(this);
     }
 
+    /** Continues the replay of {@code stream} after {@code sentAddress} at a later turn. */
+    void addReplay(Stream stream, long sentAddress) {
+        sentAddressesByReplay.put(stream, sentAddress);
+    }
+
+    /** Removes and returns the replay whose turn it is, or returns null. */
+    Map.@Nullable Entry<Stream, Long> pollReplay() {
+        return sentAddressesByReplay.pollFirstEntry();
+    }
+
     void unsubscribe(Stream stream) {
+        sentAddressesByReplay.remove(stream);
         streams.remove(stream);
         stream.removeSubscriber(this);
     }
@@ -46,10 +65,11 @@ final class FeedLink {
     void unsubscribeAll() {
         streams.forEach(stream -> stream.removeSubscriber(this));
         streams.clear();
+        sentAddressesByReplay.clear();
     }
 
     boolean hasSubscriptions() {
-        return !streams.isEmpty();
+        return !streams.isEmpty() || !sentAddressesByReplay.isEmpty();
     }
 
     void appendRecord(DirectBuffer buffer, int offset, int length) {
@@ -63,10 +83,10 @@ final class FeedLink {
         return !records.isEmpty();
     }
 
-    /** Sends a frame, even an empty one. All records through {@code position} have been appended; 0 claims nothing. */
+    /** Sends a frame, even an empty one. All live records through {@code position} have been appended; 0 claims nothing, as does a link in a long replay. */
     void sendRecords(long position) {
         records.getEncoder()
-                .position(position)
+                .position(sentAddressesByReplay.isEmpty() ? position : 0)
                 .generation(watermark.getGeneration())
                 .term(watermark.getTerm())
                 .logIndex(watermark.getIndex());

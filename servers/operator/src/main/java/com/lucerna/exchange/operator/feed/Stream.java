@@ -1,6 +1,8 @@
 package com.lucerna.exchange.operator.feed;
 
 import java.util.Arrays;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /** One market's or account's stream, or that of all fills: its newest record and its subscribers. */
 final class Stream {
@@ -13,6 +15,13 @@ final class Stream {
     long lastSequence;
     long lastPosition;
     FeedLink[] subscribers = NO_SUBSCRIBERS;
+
+    /** The addresses of the records that end a chunk, oldest first, or null before the first. A long replay reads by chunks. */
+    @Nullable
+    LongArrayQueue chunkEnds;
+
+    /** The number of records after the last chunk. */
+    int openChunkSize;
 
     void addSubscriber(FeedLink subscriber) {
         removeSubscriber(subscriber);

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -14,6 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * at a time.
  */
 final class StreamHistory {
+    static final int CHUNK_RECORD_COUNT = 4096;
+
     private static final int BLOCK_COUNT = 16;
     private static final int POSITION_OFFSET = 8;
     private static final int RECORD_OFFSET = 16;
@@ -55,6 +58,20 @@ final class StreamHistory {
         stream.lastAddress = endAddress;
         stream.lastPosition = position;
         endAddress += storedBytes;
+        if (++stream.openChunkSize == CHUNK_RECORD_COUNT) {
+            closeChunk(stream);
+        }
+    }
+
+    private void closeChunk(Stream stream) {
+        if (stream.chunkEnds == null) {
+            stream.chunkEnds = new LongArrayQueue();
+        }
+        stream.chunkEnds.addLong(stream.lastAddress);
+        stream.openChunkSize = 0;
+        while (stream.chunkEnds.peekLong() < firstValidAddress) {
+            stream.chunkEnds.pollLong();
+        }
     }
 
     private void startBlock(long position) {
@@ -68,7 +85,8 @@ final class StreamHistory {
 
     /**
      * Collects, newest first, the addresses of the records from {@code fromSequence} or, if that is 0, after {@code
-     * afterPosition}. Returns false if some may be missing.
+     * afterPosition}. Returns false if some may be missing. Of more than {@code maxReplayRecordCount} records it may
+     * collect only the oldest chunk, after which {@link #collectNextChunk} continues.
      *
      * @param afterPosition a position through which the subscriber holds the stream; 0 if it holds nothing
      */
@@ -77,13 +95,11 @@ final class StreamHistory {
         if (hasRecords && isHeld(stream.lastSequence, stream.lastPosition, fromSequence, afterPosition)) {
             return true;
         }
-        for (long address = stream.lastAddress; address >= firstValidAddress; address = getPreviousAddress(address)) {
+        long lastAddress = selectLastAddress(stream, fromSequence, afterPosition);
+        for (long address = lastAddress; address >= firstValidAddress; address = getPreviousAddress(address)) {
             long sequence = getSequence(address);
             if (isHeld(sequence, getPosition(address), fromSequence, afterPosition)) {
                 return true;
-            }
-            if (addresses.size() == maxReplayRecordCount) {
-                return false;
             }
             addresses.addLong(address);
             if (sequence == fromSequence) {
@@ -92,6 +108,48 @@ final class StreamHistory {
         }
         boolean isSequenceMissing = fromSequence > 0 && hasRecords;
         return !isSequenceMissing && completeAfterPosition <= afterPosition;
+    }
+
+    /** Returns the end of the oldest chunk that the subscriber lacks if the replay may be long, and otherwise the newest record. */
+    private long selectLastAddress(Stream stream, long fromSequence, long afterPosition) {
+        if (stream.chunkEnds == null) {
+            return stream.lastAddress;
+        }
+        long laterChunkCount = stream.chunkEnds.size();
+        for (var ends = stream.chunkEnds.iterator(); ends.hasNext(); laterChunkCount--) {
+            long end = ends.nextValue();
+            if (end >= firstValidAddress && !isHeld(getSequence(end), getPosition(end), fromSequence, afterPosition)) {
+                // The subscriber may lack only the last record of this chunk.
+                boolean isLong =
+                        (laterChunkCount - 1) * CHUNK_RECORD_COUNT + stream.openChunkSize >= maxReplayRecordCount;
+                return isLong ? end : stream.lastAddress;
+            }
+        }
+        return stream.lastAddress;
+    }
+
+    /**
+     * Collects, newest first, the addresses of the records after {@code sentAddress} through the end of their chunk or the
+     * newest record. Returns false if some have been overwritten.
+     */
+    boolean collectNextChunk(Stream stream, long sentAddress, LongArrayList addresses) {
+        long address = stream.lastAddress;
+        if (stream.chunkEnds != null) {
+            for (var ends = stream.chunkEnds.iterator(); ends.hasNext(); ) {
+                long end = ends.nextValue();
+                if (end > sentAddress) {
+                    address = end;
+                    break;
+                }
+            }
+        }
+        for (; address > sentAddress; address = getPreviousAddress(address)) {
+            if (address < firstValidAddress) {
+                return false;
+            }
+            addresses.addLong(address);
+        }
+        return true;
     }
 
     private static boolean isHeld(long sequence, long position, long fromSequence, long afterPosition) {

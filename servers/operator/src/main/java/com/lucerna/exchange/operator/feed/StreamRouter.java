@@ -7,6 +7,7 @@ import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
 import com.lucerna.exchange.protocol.sbe.StreamStartEncoder;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -84,6 +85,8 @@ final class StreamRouter {
                         isFills ? 0 : fromSequence,
                         isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition,
                         replayAddresses);
+        // A gateway resumes the fills from the positions of whole links, which a long replay does not report.
+        isComplete &= !isFills || replayAddresses.isEmpty() || replayAddresses.getLong(0) == stream.lastAddress;
         int replayCount = isComplete ? replayAddresses.size() : 0;
         long nextSequence = stream.lastAddress == Stream.NO_RECORD ? 0 : stream.lastSequence + 1;
         long completePosition = position;
@@ -98,14 +101,40 @@ final class StreamRouter {
                 .hasGap(FrameWriter.toFlag(!isComplete))
                 .position(completePosition);
         writer.send(subscriber.getLink(), startEncoder);
+        subscriber.unsubscribe(stream);
+        sendReplay(subscriber, stream, replayCount);
+        return replayAddresses.size();
+    }
+
+    /** Sends the next chunk of one long replay, and returns whether there was one. A link whose records are overwritten is closed. */
+    boolean continueReplay(FeedLink subscriber) {
+        Map.Entry<Stream, Long> replay = subscriber.pollReplay();
+        if (replay == null) {
+            return false;
+        }
+        replayAddresses.clear();
+        if (history.collectNextChunk(replay.getKey(), replay.getValue(), replayAddresses)) {
+            sendReplay(subscriber, replay.getKey(), replayAddresses.size());
+        } else {
+            subscriber.unsubscribeAll();
+            subscriber.getLink().close();
+        }
+        return true;
+    }
+
+    /** Sends {@code replayCount} collected records, and subscribes to the live ones unless earlier ones remain. */
+    private void sendReplay(FeedLink subscriber, Stream stream, int replayCount) {
         for (int i = replayCount - 1; i >= 0; i--) {
             history.copyRecord(replayAddresses.getLong(i), subscriber);
         }
         if (subscriber.hasUnsentRecords()) {
             subscriber.sendRecords(0);
         }
-        subscriber.subscribe(stream);
-        return replayAddresses.size();
+        if (replayCount == 0 || replayAddresses.getLong(0) == stream.lastAddress) {
+            subscriber.subscribe(stream);
+        } else {
+            subscriber.addReplay(stream, replayAddresses.getLong(0));
+        }
     }
 
     void stopStream(FeedLink subscriber, StreamKind kind, int key) {

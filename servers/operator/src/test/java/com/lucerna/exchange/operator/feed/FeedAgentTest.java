@@ -3,6 +3,7 @@ package com.lucerna.exchange.operator.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.engine.OutputBuffer;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fuzzing.Mutator;
 import com.lucerna.exchange.operator.LoopbackNetworks;
 import com.lucerna.exchange.operator.execution.FeedQueries;
@@ -16,18 +17,25 @@ import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import com.lucerna.exchange.protocol.sbe.Admission;
+import com.lucerna.exchange.protocol.sbe.FillEventDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LinkQueryEncoder;
+import com.lucerna.exchange.protocol.sbe.MessageHeaderDecoder;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.StreamKind;
+import com.lucerna.exchange.protocol.sbe.StreamRecordsDecoder;
+import com.lucerna.exchange.protocol.sbe.StreamStartDecoder;
 import com.lucerna.exchange.protocol.sbe.StreamSubscribeEncoder;
 import com.lucerna.exchange.protocol.sbe.StreamUnsubscribeEncoder;
 import com.lucerna.exchange.telemetry.Metrics;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
+import com.lucerna.exchange.transport.LinkListener;
 import com.lucerna.exchange.transport.Network;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,16 +50,18 @@ class FeedAgentTest {
     private final LoopbackNetworks networks = new LoopbackNetworks();
     private final Network gateway = networks.createNetwork(new PeerIdentity(PeerIdentity.Role.GATEWAY, 0, 0));
     private final MessageWriter writer = new MessageWriter();
+    private long nowNs;
     private final FeedAgent agent = new FeedAgent(
             LeaderFixture.createSpec(),
             networks.createNetwork(new PeerIdentity(PeerIdentity.Role.OPERATOR, 1, 0)),
-            () -> 0,
+            () -> nowNs,
             pipeline,
             queries,
             () -> ServingStatus.createInitial(1).withValues(1, OperatorRole.FOLLOWER, Admission.ALL, false, 0),
             () -> {},
             new Metrics());
     private long sequence;
+    private int templateId;
 
     @BeforeEach
     void startListening() {
@@ -78,6 +88,109 @@ class FeedAgentTest {
         }
         assertThat(LoopbackNetworks.countUnreadFrames(link)).isZero();
         assertThat(link.isOpen()).isTrue();
+    }
+
+    @Test
+    void sendsALongReplayInChunksAndThenTheLiveRecords() {
+        releaseSlots(10, RECORD_COUNT);
+        publishAllSlots();
+        var subscriber = new Subscriber();
+        sendFrame(openLink(subscriber), encodeSubscribe());
+
+        for (int cycle = 0; cycle < 100; cycle++) {
+            long previousSequence = subscriber.lastSequence;
+            releaseSlots(1, 10);
+            nowNs += ServingStatus.INTERVAL_NS;
+            agent.doWork();
+            gateway.poll();
+            assertThat(subscriber.lastSequence - previousSequence)
+                    .isLessThanOrEqualTo(2 * StreamHistory.CHUNK_RECORD_COUNT);
+            if (subscriber.lastSequence < sequence) {
+                assertThat(subscriber.claimedPosition)
+                        .as("the position claimed during the replay")
+                        .isZero();
+            }
+        }
+
+        assertThat(subscriber.hasGap).isFalse();
+        assertThat(subscriber.lastSequence).isEqualTo(sequence);
+        assertThat(subscriber.claimedPosition).isEqualTo(pipeline.getPublishedCount());
+    }
+
+    @Test
+    void endsALongReplayAtAnUnsubscribe() {
+        releaseSlots(10, RECORD_COUNT);
+        publishAllSlots();
+        var subscriber = new Subscriber();
+        Link link = openLink(subscriber);
+        sendFrame(link, encodeSubscribe());
+        sendFrame(
+                link,
+                copyMessage(writer.begin(new StreamUnsubscribeEncoder()).stream(StreamKind.MARKET)
+                        .key(MARKET_ID)));
+        for (int cycle = 0; cycle < 100; cycle++) {
+            agent.doWork();
+        }
+        gateway.poll();
+
+        assertThat(subscriber.lastSequence).isEqualTo(StreamHistory.CHUNK_RECORD_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb23-long-replay", message = "a gap in fills that the history holds")
+    void replaysEveryFillThatItHolds() {
+        templateId = FillEventDecoder.TEMPLATE_ID;
+        releaseSlots(10, RECORD_COUNT);
+        publishAllSlots();
+        var subscriber = new Subscriber();
+        sendFrame(
+                openLink(subscriber),
+                copyMessage(writer.begin(new StreamSubscribeEncoder()).stream(StreamKind.FILLS)
+                        .fromSequence(1)
+                        .afterPosition(0)));
+        agent.doWork();
+        gateway.poll();
+
+        assertThat(subscriber.hasGap)
+                .as("a gap in fills that the history holds")
+                .isFalse();
+    }
+
+    private void publishAllSlots() {
+        while (pipeline.peekUnpublished() != null) {
+            agent.doWork();
+        }
+    }
+
+    /** Checks that the records that it gets are numbered consecutively from 1. */
+    private static final class Subscriber implements LinkListener {
+        long lastSequence;
+        long claimedPosition;
+        boolean hasGap;
+
+        @Override
+        public void onOpen(Link link) {}
+
+        @Override
+        public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == StreamStartDecoder.TEMPLATE_ID) {
+                hasGap = Messages.wrapDecoder(new StreamStartDecoder(), buffer, offset)
+                                .hasGap()
+                        == Flag.YES;
+            } else if (templateId == StreamRecordsDecoder.TEMPLATE_ID) {
+                var records = Messages.wrapDecoder(new StreamRecordsDecoder(), buffer, offset);
+                claimedPosition = Math.max(claimedPosition, lastSequence == 0 ? 0 : records.position());
+                for (int recordOffset = records.limit() + StreamRecordsDecoder.recordsHeaderLength();
+                        recordOffset < offset + length;
+                        recordOffset += OutputRecord.getRecordLength(buffer, recordOffset)) {
+                    assertThat(OutputRecord.getSequence(buffer, recordOffset)).isEqualTo(++lastSequence);
+                }
+            }
+        }
+
+        @Override
+        public void onClose(Link link, String reason) {}
     }
 
     @Test
@@ -113,9 +226,13 @@ class FeedAgentTest {
 
     /** Opens a link whose replies are never read. */
     private Link openLink() {
+        return openLink(agent);
+    }
+
+    private Link openLink(LinkListener listener) {
         var address = InetSocketAddress.createUnresolved(
                 "localhost", LeaderFixture.createSpec().getOwnConfig().feedPort());
-        return gateway.connect(address, LinkKind.INTERNAL, agent);
+        return gateway.connect(address, LinkKind.INTERNAL, listener);
     }
 
     private static void sendFrame(Link link, byte[] frame) {
@@ -134,6 +251,7 @@ class FeedAgentTest {
             OutputBuffer output = slot.getOutput();
             for (int index = 0; index < recordsPerSlot; index++) {
                 int offset = output.appendRecord(OutputRecord.ROUTE_MARKET, MARKET_ID, messageLength);
+                output.getBuffer().putByte(offset + MessageHeaderDecoder.templateIdEncodingOffset(), (byte) templateId);
                 output.getBuffer().putLong(offset + Messages.HEADER_BYTES, ++sequence);
             }
             slot.hasEffect = true;

@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.OutputRecord;
 import java.util.ArrayList;
@@ -78,7 +77,6 @@ class StreamHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb23-long-replay", message = "a replay of records that the history holds")
     void replaysEveryRecordThatItHolds() {
         var largeHistory = new StreamHistory(16 * CAPACITY_BYTES, MAX_REPLAY_COUNT);
         var stream = new Stream();
@@ -88,6 +86,31 @@ class StreamHistoryTest {
         assertThat(largeHistory.collectReplay(stream, 1, 0, new LongArrayList()))
                 .as("a replay of records that the history holds")
                 .isTrue();
+    }
+
+    @Test
+    void continuesALongReplayChunkByChunkUntilItsRecordsAreOverwritten() {
+        var largeHistory = new StreamHistory(1 << 20, MAX_REPLAY_COUNT);
+        var stream = new Stream();
+        int chunkSize = StreamHistory.CHUNK_RECORD_COUNT;
+        LongStream.rangeClosed(1, 3L * chunkSize)
+                .forEach(sequence -> appendRecord(largeHistory, stream, sequence, sequence));
+
+        var first = new LongArrayList();
+        assertThat(largeHistory.collectReplay(stream, chunkSize, 0, first)).isTrue();
+        assertThat(first.longStream().map(largeHistory::getSequence).toArray()).containsExactly(chunkSize);
+        var second = new LongArrayList();
+        assertThat(largeHistory.collectNextChunk(stream, first.getLong(0), second))
+                .isTrue();
+        assertThat(second.size()).isEqualTo(chunkSize);
+        assertThat(largeHistory.getSequence(second.getLong(0))).isEqualTo(2L * chunkSize);
+
+        LongStream.rangeClosed(3L * chunkSize + 1, 10L * chunkSize)
+                .forEach(sequence -> appendRecord(largeHistory, stream, sequence, sequence));
+        assertThat(largeHistory.collectNextChunk(stream, second.getLong(0), new LongArrayList()))
+                .isFalse();
+        assertThat(largeHistory.collectReplay(stream, 1, 0, new LongArrayList()))
+                .isFalse();
     }
 
     private void appendRecord(StreamHistory target, Stream stream, long position, long sequence) {
