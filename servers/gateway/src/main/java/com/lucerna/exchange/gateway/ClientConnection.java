@@ -22,7 +22,7 @@ final class ClientConnection implements FeedSink {
         ACTIVE,
         /** Logged in with the observer key: it has no session in the cluster, and may only read and subscribe. */
         OBSERVING,
-        /** The client has logged out, and still awaits results. */
+        /** The client has logged out, and still awaits results or the confirmation. */
         LOGGING_OUT,
         CLOSED
     }
@@ -91,6 +91,9 @@ final class ClientConnection implements FeedSink {
 
     /** The last request that was reported as unknown. */
     long lastUnknownSequence;
+
+    // LogoutConfirmer
+    boolean isDisconnectLogged;
 
     // SessionBalancer
     long loadIntervalStartNs;

@@ -128,7 +128,7 @@ final class ClientTable {
         if (client.state == ClientConnection.State.OBSERVING) {
             return true;
         }
-        if (client.confirmedLeaderChangeCount == leaderChangeCount) {
+        if (isConfirmedByPresentLeader(client)) {
             if (cluster.findLeader() != null) {
                 return true;
             }
@@ -140,6 +140,10 @@ final class ClientTable {
             startRevalidation(client);
         }
         return false;
+    }
+
+    boolean isConfirmedByPresentLeader(ClientConnection client) {
+        return client.confirmedLeaderChangeCount == leaderChangeCount;
     }
 
     private void startRevalidation(ClientConnection client) {

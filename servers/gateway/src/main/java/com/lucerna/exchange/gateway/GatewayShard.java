@@ -52,6 +52,7 @@ public final class GatewayShard implements Agent {
     private final ShardFeeds feeds;
     private final SessionService sessions;
 
+    private final LogoutConfirmer logouts;
     private final OutcomeTracker outcomes;
     private final ReadService reads;
     private final SessionBalancer balancer;
@@ -87,7 +88,8 @@ public final class GatewayShard implements Agent {
         balancer = new SessionBalancer(output, nextTickNs);
         var intake = new RequestIntake(parts, balancer);
         stallMonitor = new FeedStallMonitor(parts, feeds);
-        outcomes = new OutcomeTracker(parts, settings);
+        logouts = new LogoutConfirmer(parts, sessions);
+        outcomes = new OutcomeTracker(parts, settings, logouts);
         reads = new ReadService(parts, feeds.getOperatorFeeds(), gateway.getArchives(), network);
         var subscriptions = new SubscriptionService(feeds.getOperatorFeeds(), feeds.getPublicFeeds(), clients, clock);
         ShardRoles roles = gateway.getRoles();
@@ -164,6 +166,7 @@ public final class GatewayShard implements Agent {
         sender.pollTimers(nowNs);
         outcomes.pollTimers(nowNs);
         sessions.pollTimers(nowNs);
+        logouts.pollTimers();
         reads.pollTimers(nowNs);
         feeds.pollTimers(nowNs, clients.isDraining());
         stallMonitor.pollTimers(nowNs);
@@ -229,7 +232,9 @@ public final class GatewayShard implements Agent {
         clients.remove(client);
         if (client.isLoggedIn()) {
             outcomes.abandonRequests(client);
-            sessions.logDisconnect(client, client.state == ClientConnection.State.LOGGING_OUT);
+            if (!client.isDisconnectLogged) {
+                sessions.logDisconnect(client, client.state == ClientConnection.State.LOGGING_OUT);
+            }
         } else if (client.state == ClientConnection.State.LOGGING_IN) {
             sessions.abandonLogin(client);
         }

@@ -21,6 +21,7 @@ final class OutcomeTracker {
     private static final int MAX_OUT_OF_ORDER_COUNT = 8;
 
     private final ShardParts parts;
+    private final LogoutConfirmer logouts;
     private final InputQueue queue;
     private final long holdTimeoutNs;
     private final RequestsInputDecoder inputDecoder = new RequestsInputDecoder();
@@ -35,7 +36,8 @@ final class OutcomeTracker {
 
     private boolean wasMajorityLost;
 
-    OutcomeTracker(ShardParts parts, GatewaySettings settings) {
+    OutcomeTracker(ShardParts parts, GatewaySettings settings, LogoutConfirmer logouts) {
+        this.logouts = logouts;
         this.parts = parts;
         queue = parts.queue();
         holdTimeoutNs = MILLISECONDS.toNanos(settings.holdTimeoutMs());
@@ -83,7 +85,7 @@ final class OutcomeTracker {
 
     void finishLogoutIfAnswered(ClientConnection client) {
         if (client.state == ClientConnection.State.LOGGING_OUT && !client.hasUnansweredRequests()) {
-            parts.clients().close(client, CloseReason.LOGGED_OUT, "");
+            logouts.finishLogout(client);
         }
     }
 
