@@ -25,6 +25,7 @@ import com.lucerna.exchange.protocol.sbe.ReadReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.RebalanceDecoder;
 import com.lucerna.exchange.protocol.sbe.RefusalReason;
 import com.lucerna.exchange.protocol.sbe.RefusedDecoder;
+import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
@@ -61,6 +62,7 @@ public final class ExchangeSession {
     private final PendingReads reads;
     private final AnswerReporter answers;
     private final Subscriptions subscriptions;
+    private final LogTimeEstimate logTime;
     private IntConsumer marketUnsubscribeHandler = _ -> {};
     private @Nullable ExchangeSession marketData;
 
@@ -77,7 +79,6 @@ public final class ExchangeSession {
 
     private boolean isProbeSent;
     private int accountId;
-    private long logTimeOffsetMs;
     /** The time of the login or of the last heartbeat. Other frames do not count, because a flush may send none. */
     private long lastHeartbeatMs;
 
@@ -92,6 +93,7 @@ public final class ExchangeSession {
         this.codecs = group.context.codecs;
         this.connector = new GatewayConnector(new ConnectorEvents(), group.context, options);
         this.requests = new RequestSender(codecs, listener::onOutcomeUnknown);
+        this.logTime = new LogTimeEstimate(group);
         this.reads = new PendingReads(codecs);
         this.answers = new AnswerReporter(requests, reads, codecs.replyView, listener);
         this.subscriptions = new Subscriptions(codecs, listener);
@@ -301,7 +303,7 @@ public final class ExchangeSession {
 
     /** Returns an estimate of the exchange's log time, in Unix milliseconds. */
     public long getLogTimeMs() {
-        return group.getNowMs() + logTimeOffsetMs;
+        return logTime.getTimeMs();
     }
 
     private void scheduleFlush() {
@@ -413,7 +415,7 @@ public final class ExchangeSession {
         lastReceiveMs = group.getNowMs();
         silenceStartMs = lastReceiveMs;
         lastHeartbeatMs = lastReceiveMs;
-        logTimeOffsetMs = reply.timeMs() - lastReceiveMs;
+        logTime.addSample(reply.timeMs());
         requests.restartSending(reply.windowSize());
         requests.sendWaiting(link);
         reads.resendAll(link);
@@ -447,7 +449,11 @@ public final class ExchangeSession {
         switch (templateId) {
             case ResultDecoder.TEMPLATE_ID -> {
                 connector.handleService();
-                answers.handleResult(Messages.wrapDecoder(codecs.result, buffer, offset));
+                ResultDecoder result = Messages.wrapDecoder(codecs.result, buffer, offset);
+                if (result.codeRaw() == ResultCode.EXPIRED.value()) {
+                    logTime.handleExpiry(result.timeMs());
+                }
+                answers.handleResult(result);
             }
             case RefusedDecoder.TEMPLATE_ID -> {
                 RefusedDecoder refused = Messages.wrapDecoder(codecs.refused, buffer, offset);
@@ -478,9 +484,8 @@ public final class ExchangeSession {
             case SubscriptionReplyDecoder.TEMPLATE_ID ->
                 subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
             case HeartbeatDecoder.TEMPLATE_ID ->
-                logTimeOffsetMs = Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
-                                .timeMs()
-                        - lastReceiveMs;
+                logTime.addSample(Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
+                        .timeMs());
             case RebalanceDecoder.TEMPLATE_ID -> connector.preferNextGateway();
             case DrainingDecoder.TEMPLATE_ID -> connector.handleDraining();
             case ClosingDecoder.TEMPLATE_ID -> connector.handleClosing(buffer, offset);

@@ -28,6 +28,7 @@ public final class SessionGroup implements Agent {
     private final PriorityQueue<DelayedTask> delayedTasks =
             new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
     private long nowNs;
+    private long previousCycleMs;
     private long lastTimerNs;
     private long lastLogoutCheckMs;
     private int timerIndex;
@@ -53,6 +54,7 @@ public final class SessionGroup implements Agent {
 
     @Override
     public int doWork() {
+        previousCycleMs = getNowMs();
         nowNs = nanoClock.nanoTime();
         context.setNowNs(nowNs);
         int workCount = flush() + network.poll();
@@ -126,6 +128,16 @@ public final class SessionGroup implements Agent {
 
     long getNowMs() {
         return context.getNowMs();
+    }
+
+    /** Returns the start of the previous duty cycle, since when a frame of this one may have waited. */
+    long getPreviousCycleMs() {
+        return previousCycleMs;
+    }
+
+    /** Returns the present time, on the clock of {@link #getNowMs()}. */
+    long readClockMs() {
+        return Math.floorDiv(nanoClock.nanoTime(), TimeUnit.MILLISECONDS.toNanos(1));
     }
 
     @Override

@@ -13,7 +13,7 @@ public interface SessionListener extends StreamListener {
     /** Called after each accepted login. Unanswered requests, reads and subscriptions have been resent. */
     default void onLogin(LoginReplyDecoder reply) {}
 
-    /** Called when the connection or an attempt at one is lost. The session reconnects by itself. */
+    /** Called when the connection or an attempt at one is lost. The session reconnects by itself, unless it was a logout that got no confirmation. */
     default void onDisconnect(String reason) {}
 
     /**

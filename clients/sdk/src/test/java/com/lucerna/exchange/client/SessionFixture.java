@@ -15,10 +15,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
-/** A session with cancel-on-disconnect and a window of one request, logged in at the first of two scripted gateways. */
+/** A session with cancel-on-disconnect and a window of one request, logged in at the first of its scripted gateways. */
 final class SessionFixture implements SessionListener {
     final ScriptedNetwork network = new ScriptedNetwork();
     final List<String> notifications = new ArrayList<>();
+    final List<String> disconnectReasons = new ArrayList<>();
     final AsyncSession session;
     final ScriptedLink orderLink;
 
@@ -26,9 +27,13 @@ final class SessionFixture implements SessionListener {
     private long nowMs = 1_000_000;
 
     SessionFixture() {
+        this("a", "b");
+    }
+
+    SessionFixture(String... hosts) {
         group = new SessionGroup(
                 network, () -> TimeUnit.MILLISECONDS.toNanos(nowMs), () -> nowMs, new SplittableRandom(1));
-        List<InetSocketAddress> gateways = Stream.of("a", "b")
+        List<InetSocketAddress> gateways = Stream.of(hosts)
                 .map(host -> InetSocketAddress.createUnresolved(host, 1))
                 .toList();
         var options = SessionOptions.createDefault(gateways, new ApiKey(7, "secret"));
@@ -42,10 +47,22 @@ final class SessionFixture implements SessionListener {
         }
     }
 
+    long getNowMs() {
+        return nowMs;
+    }
+
+    /** Advances the time without a duty cycle. */
+    void pauseThread(long durationMs) {
+        nowMs += durationMs;
+    }
+
     /** Answers the login of the newest link, and returns that link. */
     ScriptedLink answerLogin(LoginStatus status) {
         advanceTime(1);
-        ScriptedLink link = network.links.getLast();
+        return answerLogin(network.links.getLast(), status);
+    }
+
+    ScriptedLink answerLogin(ScriptedLink link, LoginStatus status) {
         link.deliver(new HelloEncoder(), _ -> {});
         link.deliver(
                 new LoginReplyEncoder(),
@@ -67,6 +84,11 @@ final class SessionFixture implements SessionListener {
     @Override
     public void onStreamGap(FeedKind feed, int marketId, boolean isMarked) {
         notifications.add("gap isMarked=" + isMarked);
+    }
+
+    @Override
+    public void onDisconnect(String reason) {
+        disconnectReasons.add(reason);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package com.lucerna.exchange.client.connection;
 
 import com.lucerna.exchange.transport.Network;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.EpochClock;
 
@@ -9,6 +12,10 @@ public final class ConnectionContext {
     public final FrameCodecs codecs = new FrameCodecs();
     public final PendingLogouts logouts = new PendingLogouts(this);
     final UnavailableGateways unavailableGateways = new UnavailableGateways();
+
+    /** When each gateway last sent a {@code Hello} to a session of this thread. */
+    final Map<InetSocketAddress, Long> lastHelloMsByAddress = new HashMap<>();
+
     final Network network;
     final EpochClock epochClock;
     final RandomGenerator random;

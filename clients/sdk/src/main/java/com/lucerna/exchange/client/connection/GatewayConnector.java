@@ -72,6 +72,7 @@ public final class GatewayConnector implements LinkListener {
     private final List<Integer> gatewayOrder;
 
     private final GatewayBalancer balancer;
+    private final ParallelAttempts parallelAttempts;
     private final SlownessDetector slownessDetector = new SlownessDetector();
 
     private @Nullable Link candidate;
@@ -82,6 +83,10 @@ public final class GatewayConnector implements LinkListener {
     private int preferredIndex;
     private int failureCount;
     private int timeoutCount;
+
+    /** How often a parallel attempt has replaced the candidate. Each doubles their delay, so a slow gateway gets its turn. */
+    private int replacementCount;
+
     private long deadlineMs;
     private long connectionNumber;
     private long historyId;
@@ -106,6 +111,7 @@ public final class GatewayConnector implements LinkListener {
         Collections.shuffle(gatewayOrder.subList(1, gatewayOrder.size()), context.random);
         orderIndex = gatewayOrder.size() - 1;
         establishedAddress = getAddress(establishedIndex);
+        parallelAttempts = new ParallelAttempts(gatewayOrder.size());
         balancer = new GatewayBalancer(
                 context,
                 options,
@@ -135,6 +141,7 @@ public final class GatewayConnector implements LinkListener {
             isConnecting = true;
             failureCount = 0;
             timeoutCount = 0;
+            replacementCount = 0;
             startAttempt();
         }
     }
@@ -209,7 +216,7 @@ public final class GatewayConnector implements LinkListener {
     /** Ends the established link with a {@code Logout}, and also the link of a login in flight, which may take the session. */
     public void logOut() {
         if (options.cancelOnDisconnect() && candidate != null && isLoginSent) {
-            context.logouts.addLink(candidate, options.responseTimeoutMs());
+            context.logouts.addLink(candidate, options.responseTimeoutMs(), this::reportUnconfirmedLogout);
             candidate = null;
         }
         Link link = detachLink();
@@ -218,10 +225,14 @@ public final class GatewayConnector implements LinkListener {
         }
         context.logouts.sendLogout(link);
         if (options.cancelOnDisconnect()) {
-            context.logouts.addLink(link, options.responseTimeoutMs());
+            context.logouts.addLink(link, options.responseTimeoutMs(), this::reportUnconfirmedLogout);
         } else {
             link.close();
         }
+    }
+
+    private void reportUnconfirmedLogout() {
+        session.handleDisconnect("the logout was not confirmed, so cancel-on-disconnect may fire");
     }
 
     /** Stops connecting, and returns the established link, whose events are ignored from now on. */
@@ -257,11 +268,37 @@ public final class GatewayConnector implements LinkListener {
                 timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLINGS);
                 failAttempt("the login timed out");
             }
+        } else if (candidate != null && !isLoginSent) {
+            startParallelAttemptIfDue(nowMs);
         } else if (!isConnecting && established != null) {
             int targetIndex = balancer.pollMove(preferredIndex);
             if (targetIndex != GatewayBalancer.NO_MOVE) {
                 moveTo(targetIndex);
             }
+        }
+    }
+
+    /** A gateway that greets other sessions is busy and not silent, and further handshakes would add to a login storm. */
+    private void startParallelAttemptIfDue(long nowMs) {
+        Long lastHelloMs = context.lastHelloMsByAddress.get(getAddress(orderIndex));
+        if (lastHelloMs != null && nowMs - lastHelloMs < options.responseTimeoutMs() / 2) {
+            return;
+        }
+        int index = parallelAttempts.pollDueIndex(
+                established == null ? ParallelAttempts.NO_INDEX : establishedIndex, nowMs);
+        if (index != ParallelAttempts.NO_INDEX) {
+            parallelAttempts.addLink(context.network.connect(getAddress(index), LinkKind.CLIENT, this), index);
+        }
+    }
+
+    /** Makes {@code link} the candidate if it is a parallel attempt, which has then answered first. */
+    private void adoptParallelAttempt(Link link) {
+        int index = parallelAttempts.removeLink(link);
+        if (index != ParallelAttempts.NO_INDEX) {
+            closeCandidate();
+            replacementCount = Math.min(replacementCount + 1, MAX_TIMEOUT_DOUBLINGS);
+            orderIndex = index;
+            setCandidate(link);
         }
     }
 
@@ -300,9 +337,14 @@ public final class GatewayConnector implements LinkListener {
 
     private void startAttempt() {
         orderIndex = (orderIndex + 1) % gatewayOrder.size();
-        deadlineMs =
-                context.getNowMs() + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
-        candidate = context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this);
+        setCandidate(context.network.connect(getAddress(orderIndex), LinkKind.CLIENT, this));
+    }
+
+    private void setCandidate(Link link) {
+        long nowMs = context.getNowMs();
+        candidate = link;
+        deadlineMs = nowMs + (((long) options.responseTimeoutMs() * CONNECT_TIMEOUT_FACTOR) << timeoutCount);
+        parallelAttempts.restartAfter(orderIndex, (options.responseTimeoutMs() / 2L) << replacementCount, nowMs);
     }
 
     private void failAttempt(String reason) {
@@ -332,6 +374,7 @@ public final class GatewayConnector implements LinkListener {
         Link link = candidate;
         candidate = null;
         isLoginSent = false;
+        parallelAttempts.closeLinks();
         if (link != null) {
             link.close();
         }
@@ -351,6 +394,9 @@ public final class GatewayConnector implements LinkListener {
             link.close();
             onClose(link, "malformed frame: " + exception.getMessage());
             return;
+        }
+        if (link != established) {
+            adoptParallelAttempt(link);
         }
         if (link == established && Messages.getTemplateId(buffer, offset) == CutOffDecoder.TEMPLATE_ID) {
             handleCutOff();
@@ -379,7 +425,7 @@ public final class GatewayConnector implements LinkListener {
             replaceLink(reason);
         } else if (link == candidate) {
             failAttempt(reason);
-        } else {
+        } else if (parallelAttempts.removeLink(link) == ParallelAttempts.NO_INDEX) {
             context.logouts.closeLink(link);
         }
     }
@@ -390,6 +436,8 @@ public final class GatewayConnector implements LinkListener {
     }
 
     private void sendLogin(Link link, HelloDecoder hello) {
+        context.lastHelloMsByAddress.put(getAddress(orderIndex), context.getNowMs());
+        parallelAttempts.closeLinks();
         if (session.hasLoggedIn() && hello.historyId() != historyId) {
             isHistoryReplaced = true;
             session.handleFailure(HISTORY_REPLACED);

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.client.connection;
 
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.CloseReason;
 import com.lucerna.exchange.protocol.sbe.ClosingDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
@@ -19,7 +20,8 @@ import org.agrona.DirectBuffer;
  * gateway's next frame with a TCP reset, which discards an unread {@code Logout} and fires cancel-on-disconnect.
  */
 public final class PendingLogouts {
-    private record PendingLogout(int timeoutMs, long deadlineMs, CompletableFuture<Void> completion) {}
+    private record PendingLogout(
+            int timeoutMs, long deadlineMs, CompletableFuture<Void> completion, Runnable failureHandler) {}
 
     private final ConnectionContext context;
     private final Map<Link, PendingLogout> logoutsByLink = new LinkedHashMap<>();
@@ -28,10 +30,15 @@ public final class PendingLogouts {
         this.context = context;
     }
 
-    /** Keeps a link on which a {@code Logout} or a {@code Login} was sent, until it has had no answer for {@code timeoutMs}. */
-    void addLink(Link link, int timeoutMs) {
+    /**
+     * Keeps a link on which a {@code Logout} or a {@code Login} was sent, until it has had no answer for {@code timeoutMs}.
+     * {@code failureHandler} runs if the link ends while its session may have been lost without a logout.
+     */
+    void addLink(Link link, int timeoutMs, Runnable failureHandler) {
         logoutsByLink.put(
-                link, new PendingLogout(timeoutMs, context.getNowMs() + timeoutMs, new CompletableFuture<>()));
+                link,
+                new PendingLogout(
+                        timeoutMs, context.getNowMs() + timeoutMs, new CompletableFuture<>(), failureHandler));
     }
 
     void sendLogout(Link link) {
@@ -48,11 +55,15 @@ public final class PendingLogouts {
                     sendLogout(link);
                     extendDeadline(link);
                 } else {
-                    closeLink(link);
+                    closeLink(link, /* isClean= */ true);
                 }
             }
             case ResultDecoder.TEMPLATE_ID, RefusedDecoder.TEMPLATE_ID -> extendDeadline(link);
-            case ClosingDecoder.TEMPLATE_ID -> closeLink(link);
+            case ClosingDecoder.TEMPLATE_ID -> {
+                CloseReason reason = Messages.wrapDecoder(new ClosingDecoder(), buffer, offset)
+                        .reason();
+                closeLink(link, reason == CloseReason.LOGGED_OUT || reason == CloseReason.SUPERSEDED);
+            }
             default -> {}
         }
     }
@@ -60,15 +71,28 @@ public final class PendingLogouts {
     private void extendDeadline(Link link) {
         logoutsByLink.computeIfPresent(
                 link,
-                (_, logout) ->
-                        new PendingLogout(logout.timeoutMs, context.getNowMs() + logout.timeoutMs, logout.completion));
+                (_, logout) -> new PendingLogout(
+                        logout.timeoutMs,
+                        context.getNowMs() + logout.timeoutMs,
+                        logout.completion,
+                        logout.failureHandler));
     }
 
     void closeLink(Link link) {
+        closeLink(link, /* isClean= */ false);
+    }
+
+    private void closeLink(Link link, boolean isClean) {
         PendingLogout logout = logoutsByLink.remove(link);
         if (logout != null) {
             link.close();
-            logout.completion.complete(null);
+            try {
+                if (!isClean) {
+                    logout.failureHandler.run();
+                }
+            } finally {
+                logout.completion.complete(null);
+            }
         }
     }
 
