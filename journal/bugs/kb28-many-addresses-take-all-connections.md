@@ -9,12 +9,15 @@ authenticate. Idle connections sufficed.
 
 **Cause.** `SourceQuota` evicted only from a source that held at least two more connections than the new one's source.
 
-**Fix.** The first connection of an address replaces the oldest one that has not authenticated. While those fill over half the port, no authenticated
+**Fix.** The first connection of an address replaces a random one that has not authenticated. While those fill over half the port, no authenticated
 connection is replaced. So holding connections locks nobody out.
+
+**Failed attempt.** The first version replaced the oldest. [An earlier entry](../anonymous-clients.md) had rejected that: in a login storm from more addresses than the quota has room for,
+the oldest is the one about to finish.
 
 **What no quota can prevent.** Before a client authenticates, a server can tell it from others only by its address. Many addresses that together open connections faster
 than the port can do handshakes compete with it on equal terms. That needs filtering in front of the server, as the manual says.
 
-**Cost.** On a full web port, a new address closes the oldest anonymous connection, which may be a legitimate subscriber of market streams.
+**Cost.** On a full web port, a new address closes an anonymous connection, which may be a legitimate subscriber of market streams.
 
 **Tests.** `ConnectionQuotaTest` and `SourceQuotaTest`. They test the quota, without sockets.

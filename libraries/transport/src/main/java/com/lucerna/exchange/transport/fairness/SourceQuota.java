@@ -3,18 +3,21 @@ package com.lucerna.exchange.transport.fairness;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a number of items, such as connections, fairly between their sources. One source, such as a proxy, may hold all that the others
  * leave. Once all are taken, a new item replaces the oldest one of the source that holds the most, if that is more than
- * its own then would. Otherwise the first item of a source replaces the oldest anonymous one, and any other is refused. An item is
+ * its own then would. Otherwise the first item of a source replaces a random anonymous one, and any other is refused. An item is
  * anonymous until {@link #moveItem}, and the others are not replaced while the anonymous ones fill over half the quota. Thread-safe.
  */
 public final class SourceQuota<T> {
@@ -23,7 +26,8 @@ public final class SourceQuota<T> {
     private final Map<T, Holder<T>> holdersByItem = new HashMap<>();
     private final TreeSet<Holder<T>> holdersBySize = new TreeSet<>(
             Comparator.<Holder<T>>comparingInt(holder -> holder.items.size()).thenComparingLong(holder -> holder.id));
-    private final SequencedSet<T> anonymousItems = new LinkedHashSet<>();
+    private final List<T> anonymousItems = new ArrayList<>();
+    private final Map<T, Integer> indexesByAnonymousItem = new HashMap<>();
     private long holderCount;
 
     private static final class Holder<T> {
@@ -63,24 +67,41 @@ public final class SourceQuota<T> {
         holder.items.add(item);
         holdersBySize.add(holder);
         holdersByItem.put(item, holder);
-        anonymousItems.add(item);
+        if (indexesByAnonymousItem.putIfAbsent(item, anonymousItems.size()) == null) {
+            anonymousItems.add(item);
+        }
         return evicted;
     }
 
     private @Nullable T selectEviction(@Nullable Holder<T> own) {
         SequencedSet<T> largest = holdersBySize.last().items;
-        boolean isProtected = !anonymousItems.contains(largest.getFirst()) && anonymousItems.size() > capacity / 2;
+        boolean isProtected =
+                !indexesByAnonymousItem.containsKey(largest.getFirst()) && anonymousItems.size() > capacity / 2;
         if (largest.size() > (own == null ? 0 : own.items.size()) + 1 && !isProtected) {
             return largest.getFirst();
         }
-        return own == null && !anonymousItems.isEmpty() ? anonymousItems.getFirst() : null;
+        // In a login storm the oldest item is about to authenticate, so replacing it would let nobody finish.
+        return own == null && !anonymousItems.isEmpty()
+                ? anonymousItems.get(ThreadLocalRandom.current().nextInt(anonymousItems.size()))
+                : null;
+    }
+
+    private void removeAnonymous(T item) {
+        Integer index = indexesByAnonymousItem.remove(item);
+        if (index != null) {
+            T last = anonymousItems.removeLast();
+            if (index < anonymousItems.size()) {
+                anonymousItems.set(index, last);
+                indexesByAnonymousItem.put(last, index);
+            }
+        }
     }
 
     /** Charges an item to the source that it has authenticated as, unless it has been removed. */
     public synchronized void moveItem(Object source, T item) {
         if (removeItem(item)) {
             addItem(source, item);
-            anonymousItems.remove(item);
+            removeAnonymous(item);
         }
     }
 
@@ -92,7 +113,7 @@ public final class SourceQuota<T> {
         }
         holdersBySize.remove(holder);
         holder.items.remove(item);
-        anonymousItems.remove(item);
+        removeAnonymous(item);
         if (holder.items.isEmpty()) {
             holdersBySource.remove(holder.source);
         } else {

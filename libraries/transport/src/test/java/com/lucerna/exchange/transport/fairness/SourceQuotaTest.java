@@ -3,6 +3,7 @@ package com.lucerna.exchange.transport.fairness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,15 +37,15 @@ final class SourceQuotaTest {
     }
 
     @Test
-    void replacesTheOldestAnonymousItemAndNoAuthenticatedOne() {
+    void replacesAnAnonymousItemAndNoAuthenticatedOne() {
         for (String item : List.of("a", "b", "c", "d")) {
             quota.addItem(item, item);
         }
         quota.moveItem("key 1", "a");
 
-        assertThat(quota.addItem("e", "e")).isEqualTo("b");
+        assertThat(quota.addItem("e", "e")).isIn("b", "c", "d");
         assertThat(quota.addItem("e", "e2")).isEqualTo("e2");
-        List.of("c", "d", "e").forEach(item -> quota.moveItem("key " + item, item));
+        List.of("b", "c", "d", "e").forEach(item -> quota.moveItem("key " + item, item));
         assertThat(quota.addItem("f", "f")).isEqualTo("f");
     }
 
@@ -54,7 +55,29 @@ final class SourceQuotaTest {
         IntStream.range(0, 10).forEach(item -> largeQuota.addItem(item, item));
         IntStream.range(0, 3).forEach(item -> largeQuota.moveItem("key", item));
 
-        assertThat(largeQuota.addItem(10, 10)).isEqualTo(3);
+        assertThat(largeQuota.addItem(10, 10)).isBetween(3, 9);
+    }
+
+    /** The oldest item authenticates after each ten arrivals, if it is still there. */
+    @Test
+    void letsMostHandshakesFinishInAStormOfAddresses() {
+        int capacity = 1_000;
+        var largeQuota = new SourceQuota<Integer>(capacity);
+        var waitingItems = new LinkedHashSet<Integer>();
+        int finishedCount = 0;
+        for (int round = 0, nextItem = 0; round < 100; round++) {
+            Integer oldest = waitingItems.isEmpty() ? null : waitingItems.getFirst();
+            for (int count = round == 0 ? capacity : 10; count > 0; count--, nextItem++) {
+                waitingItems.add(nextItem);
+                waitingItems.remove(largeQuota.addItem(nextItem, nextItem));
+            }
+            if (waitingItems.remove(oldest)) {
+                largeQuota.removeItem(oldest);
+                finishedCount++;
+            }
+        }
+
+        assertThat(finishedCount).isGreaterThan(50);
     }
 
     @Test
