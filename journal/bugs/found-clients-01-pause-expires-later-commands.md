@@ -11,6 +11,8 @@ Found by an independent model tester.
 **Fix.** `LogTimeEstimate` keeps its offset if the time since the thread's previous duty cycle explains the difference. A delay in the network cannot be told from a backward step of
 the exchange's clock, which must apply at once. There the time of the first `EXPIRED` result undoes the last heartbeat.
 
+With that alone, one command still expired in one of three runs. A submit used the time of the last duty cycle, which can precede the pause; it now reads the clock.
+
 **Rejected.** The maximum of the last samples: after a backward step, requests would outlive their lifetime for 5 s.
 
 **Cost.** After a heartbeat that the network has delayed by more than the lifetime, the commands of one round trip still expire. Rules version 2 has no time in its results, so it

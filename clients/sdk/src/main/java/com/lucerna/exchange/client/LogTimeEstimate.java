@@ -14,8 +14,9 @@ final class LogTimeEstimate {
         this.group = group;
     }
 
+    /** Reads the clock, because a submit may be the thread's first action after a pause. */
     long getTimeMs() {
-        return group.getNowMs() + offsetMs;
+        return group.readClockMs() + offsetMs;
     }
 
     /** Takes a gateway's time. The offset stays if the frame's wait for this thread explains the difference. */

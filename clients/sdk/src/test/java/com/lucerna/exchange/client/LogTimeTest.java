@@ -22,6 +22,13 @@ final class LogTimeTest {
     }
 
     @Test
+    void includesAPauseSinceTheLastDutyCycle() {
+        fixture.pauseThread(1_500);
+
+        assertThat(fixture.session.getSession().getLogTimeMs()).isEqualTo(fixture.getNowMs());
+    }
+
+    @Test
     void expiredResultCorrectsItAfterADelayedHeartbeat() {
         deliverHeartbeat(fixture.getNowMs() - 1_500);
         deliverExpiry(1);
