@@ -143,7 +143,7 @@ class FeedTest {
         publishThrough(eventCount);
         TestClient slow = fixture.logIn(1, 0);
         TestClient fast = fixture.logIn(2, 0);
-        slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() - 50_000;
+        slow.link.unreadBytes = GatewaySettings.SMALL.maxClientQueueBytes() - 50_000L;
         slow.subscribe(FeedKind.MARKET, 1);
         fast.subscribe(FeedKind.MARKET, 1);
         fixture.advance(50);
