@@ -9,7 +9,7 @@ Only a gap between batches counted as an outage, and a leader appends batches wi
 
 Under rules version 4, a `ShardLostInput` that leaves no session connected marks the gateways as lost until the next login or request.
 If they are lost and the last login or request is 5 s old, each batch starts the grace period again. The leader logs that input for a
-silent shard, and a gateway logs it when it starts, so the rule holds through changes of leader.
+silent shard, and a gateway logs it when it starts. A change of leader needed [another fix](new-core-03-leader-change-cancels-grace.md).
 
 | Option | Result |
 | --- | --- |

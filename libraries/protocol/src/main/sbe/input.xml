@@ -68,6 +68,18 @@
     <field name="earliestOffsetMs" id="1" type="int64"/>
     <field name="latestOffsetMs" id="2" type="int64"/>
   </sbe:message>
+  <!-- Logged by the leader, before the gateways' inputs, in each batch that it appends while no client can send a
+       request. durationMs is how long it knows that to have lasted. -->
+  <sbe:message name="OutageInput" id="107" sinceVersion="3">
+    <field name="durationMs" id="1" type="int32"/>
+  </sbe:message>
+  <!-- A DisconnectInput without a clean logout, with the leader's time (OperatorStatus.timeMs) at which the connection
+       ended. A gateway sends it only to a leader that runs rules version 4 or later. -->
+  <sbe:message name="TimedDisconnectInput" id="108" sinceVersion="3">
+    <field name="sessionId" id="1" type="int32"/>
+    <field name="connectionId" id="2" type="int32"/>
+    <field name="timeMs" id="3" type="int64"/>
+  </sbe:message>
   <!-- connectionNumber is the highest that the session has seen. -->
   <sbe:message name="LoginOutput" id="120">
     <field name="loginId" id="1" type="int64"/>

@@ -1,6 +1,7 @@
 package com.lucerna.exchange.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
@@ -9,9 +10,12 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.MessageWriter;
 import com.lucerna.exchange.protocol.Messages;
+import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
+import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.InputsEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
 import java.nio.ByteOrder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,7 @@ final class InputSender {
     private static final long STALL_THRESHOLD_NS = MILLISECONDS.toNanos(100);
     private static final long BARRIER_TIMEOUT_NS = SECONDS.toNanos(1);
     private static final long NO_BARRIER = 0;
+    private static final int TIMED_DISCONNECT_BYTES = Messages.HEADER_BYTES + TimedDisconnectInputEncoder.BLOCK_LENGTH;
     private static final int LIST_OFFSET =
             Messages.HEADER_BYTES + InputsEncoder.BLOCK_LENGTH + InputsEncoder.inputsHeaderLength();
 
@@ -37,6 +42,8 @@ final class InputSender {
     private final ShardMetrics metrics;
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[LIST_OFFSET + MAX_LIST_BYTES]);
     private final InputsEncoder inputsEncoder = new InputsEncoder();
+    private final DisconnectInputDecoder disconnectDecoder = new DisconnectInputDecoder();
+    private final TimedDisconnectInputEncoder timedDisconnectEncoder = new TimedDisconnectInputEncoder();
     private final int firstInputOffset;
 
     private @Nullable OperatorLink lastLeader;
@@ -112,7 +119,7 @@ final class InputSender {
         long endPosition = isFenced() ? queue.getNextPosition(queue.getHeadPosition()) : queue.getTailPosition();
         int frameCount = 0;
         while (sendPosition < endPosition && leader.getQueuedBytes() < MAX_LINK_QUEUE_BYTES) {
-            sendFrame(leader, endPosition);
+            sendFrame(leader, endPosition, nowNs);
             frameCount++;
         }
         neverSentPosition = Math.max(neverSentPosition, sendPosition);
@@ -128,17 +135,27 @@ final class InputSender {
         return frameCount;
     }
 
-    private void sendFrame(OperatorLink leader, long endPosition) {
+    private void sendFrame(OperatorLink leader, long endPosition, long nowNs) {
         int frameLength = firstInputOffset;
         while (sendPosition < endPosition) {
             if (queue.getState(sendPosition) != InputQueue.DONE) {
-                int messageLength = queue.getMessageLength(sendPosition);
+                boolean isTimed = isUncleanDisconnect(sendPosition) && leader.acceptsTimedDisconnects();
+                int messageLength = isTimed ? TIMED_DISCONNECT_BYTES : queue.getMessageLength(sendPosition);
                 int messageOffset = frameLength + MessageList.LENGTH_BYTES;
                 if (messageOffset + messageLength > frame.capacity()) {
                     break;
                 }
                 frame.putShort(frameLength, (short) messageLength, ByteOrder.LITTLE_ENDIAN);
-                frame.putBytes(messageOffset, queue.getBuffer(), queue.getMessageOffset(sendPosition), messageLength);
+                if (isTimed) {
+                    long ageMs = NANOSECONDS.toMillis(nowNs - queue.getReceiveTimeNs(sendPosition));
+                    MessageWriter.beginMessage(timedDisconnectEncoder, frame, messageOffset)
+                            .sessionId(disconnectDecoder.sessionId())
+                            .connectionId(disconnectDecoder.connectionId())
+                            .timeMs(cluster.getLogTimeMs() - ageMs);
+                } else {
+                    frame.putBytes(
+                            messageOffset, queue.getBuffer(), queue.getMessageOffset(sendPosition), messageLength);
+                }
                 frameLength = messageOffset + messageLength;
             }
             sendPosition = queue.getNextPosition(sendPosition);
@@ -150,6 +167,15 @@ final class InputSender {
             frame.putInt(inputsEncoder.limit(), frameLength - LIST_OFFSET, ByteOrder.LITTLE_ENDIAN);
             leader.send(frame, frameLength);
         }
+    }
+
+    /** If it returns true, {@link #disconnectDecoder} reads the entry. */
+    private boolean isUncleanDisconnect(long position) {
+        int offset = queue.getMessageOffset(position);
+        return Messages.getTemplateId(queue.getBuffer(), offset) == DisconnectInputDecoder.TEMPLATE_ID
+                && Messages.wrapDecoder(disconnectDecoder, queue.getBuffer(), offset)
+                                .isCleanLogout()
+                        != Flag.YES;
     }
 
     void pollTimers(long nowNs) {

@@ -30,6 +30,7 @@ import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.WitnessReplyDecoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -99,6 +100,10 @@ final class TestMessages {
                         + wrapDecoder(new ReadRefusedDecoder(), buffer, offset).reason();
             case QueryErrorDecoder.TEMPLATE_ID ->
                 "error " + wrapDecoder(new QueryErrorDecoder(), buffer, offset).code();
+            case TimedDisconnectInputDecoder.TEMPLATE_ID ->
+                "disconnect timeMs="
+                        + wrapDecoder(new TimedDisconnectInputDecoder(), buffer, offset)
+                                .timeMs();
             case DisconnectInputDecoder.TEMPLATE_ID ->
                 "disconnect clean="
                         + wrapDecoder(new DisconnectInputDecoder(), buffer, offset)

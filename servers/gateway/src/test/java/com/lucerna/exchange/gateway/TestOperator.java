@@ -39,6 +39,7 @@ final class TestOperator {
     final TestFeedPort feedPort = new TestFeedPort();
     OperatorRole role = OperatorRole.FOLLOWER;
     Admission admission = Admission.ALL;
+    int rulesVersion;
     long term = 1;
     long position = 10;
     long clockStepMs;
@@ -79,6 +80,7 @@ final class TestOperator {
                         .term(term)
                         .role(role)
                         .admission(admission)
+                        .rulesVersion(rulesVersion)
                         .verifiedPosition(position)
                         .timeMs(1_000_000 + clockStepMs + clock.time()));
         orderLink.deliver(status);

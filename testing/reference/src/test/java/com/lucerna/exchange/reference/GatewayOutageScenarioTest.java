@@ -49,6 +49,45 @@ final class GatewayOutageScenarioTest extends ScenarioSupport {
         assertLiquidatedAtOnce();
     }
 
+    /** The parts of an outage add up: a gap between batches, the time before the leader noticed, and its marked batches. */
+    @ParameterizedTest
+    @CsvSource({"0, 700, 4300", "0, 700, 40000", "3000, 0, 2000", "500, 4000, 1000"})
+    void solventAccountHas30SecondsAfterAnOutageThatTheLeaderReports(long gapMs, int durationMs, long markedMs) {
+        reportOutage(gapMs, durationMs, markedMs);
+        reportPrice(1, 86);
+        driver.advanceTimeWithoutOutage(29_999);
+        assertThat(getPositionLots(A)).isEqualTo(100);
+        driver.advanceTime(1);
+        driver.drainPendingWork();
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    @Test
+    void briefReportedOutagesDoNotAddUp() {
+        reportOutage(0, 700, 4_200);
+        driver.executeInputs();
+        driver.advanceTimeWithoutOutage(1_000);
+        reportOutage(0, 700, 4_200);
+        assertLiquidatedAtOnce();
+    }
+
+    @Test
+    void reportedOutageWithoutPositionsStartsNoGracePeriod() {
+        executeTrade(B, A, 100, 100);
+        reportOutage(0, 700, 10_000);
+        executeTrade(A, B, 100, 100);
+        assertLiquidatedAtOnce();
+    }
+
+    private void reportOutage(long gapMs, int durationMs, long markedMs) {
+        driver.setTimeMs(driver.getTimeMs() + gapMs);
+        for (long elapsedMs = 0; elapsedMs < markedMs; elapsedMs += 100) {
+            driver.executeInputs(Inputs.encodeOutage(durationMs));
+            driver.setTimeMs(driver.getTimeMs() + 100);
+            durationMs += 100;
+        }
+    }
+
     private void loseGateways(long beforeLossMs, long afterLossMs) {
         driver.advanceTimeWithoutOutage(beforeLossMs);
         driver.executeInputs(Inputs.encodeShardLost(0));

@@ -252,6 +252,13 @@ final class RandomHistory {
             return Inputs.encodeSource(draws.pickOne(0, 1, 65_535));
         } else if (choice < 52) {
             return encodeLogin(client);
+        } else if (choice < 54 && clockDraws.drawChance(0.5)) {
+            return clockDraws.drawChance(0.5)
+                    ? Inputs.encodeOutage(clockDraws.distortInt(clockDraws.pickOne(0, 700, 6_000)))
+                    : Inputs.encodeTimedDisconnect(
+                            client.sessionId,
+                            client.connectionId,
+                            clockDraws.distortValue(timeMs - clockDraws.pickOne(0, 1_500, 60_000)));
         } else if (choice < 54) {
             return Inputs.encodeDisconnect(
                     draws.distortInt(client.sessionId),

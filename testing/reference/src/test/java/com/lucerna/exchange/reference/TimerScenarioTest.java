@@ -2,13 +2,17 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.reference.driver.Commands;
+import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Inputs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class TimerScenarioTest extends ScenarioSupport {
     @Test
@@ -36,5 +40,37 @@ final class TimerScenarioTest extends ScenarioSupport {
         driver.logInKey(A, 1, true);
         driver.drainPendingWork();
         assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    @Test
+    void overdueDisconnectCancelsBeforeTheNextInput() {
+        EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
+        driver.setTimeMs(driver.getTimeMs() + 1_750);
+        driver.executeInputs(
+                disconnect,
+                Inputs.encodeLogin(A, 0, true, 1_000, 1_000),
+                driver.encodeNextRequests(
+                        B, List.of(createOrder(Side.SELL, 1, 100).encodeCommand())));
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+        assertThat(getPositionLots(A)).isZero();
+    }
+
+    /** A login is delayed as the disconnect was, so a delay of up to a second does not shorten the grace period. */
+    @ParameterizedTest
+    @CsvSource({"-5000, 750", "0, 750", "1000, 750", "1700, 50"})
+    void delayOfADisconnectBeyondOneSecondCountsTowardItsGracePeriod(long delayMs, long remainingMs) {
+        EncodedMessage disconnect = placeBidAndEncodeDisconnect(-delayMs);
+        driver.executeInputs(disconnect);
+        driver.advanceTime(remainingMs - 1);
+        assertThat(describeBook()).isEqualTo("1@100 |");
+        driver.advanceTime(1);
+        assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    private EncodedMessage placeBidAndEncodeDisconnect(long offsetMs) {
+        createAmpleTraders(A, B);
+        LoginOutputDecoder login = driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 1, 100);
+        return Inputs.encodeTimedDisconnect(login.sessionId(), login.connectionId(), driver.getTimeMs() + offsetMs);
     }
 }

@@ -72,6 +72,8 @@ public final class GlobalRecord {
     static final Field.Int64 STEP_ORDER_ID = LAYOUT.addInt64("stepOrderId");
     /** The market whose voided order a slice removed last, or 0 if the slice left none. */
     public static final Field.Int32 REMOVAL_CURSOR = LAYOUT.addInt32("removalCursor");
+    /** The last steady time at which clients could send requests, as far as the log shows. */
+    static final Field.Int64 SERVED_TIME_MS = LAYOUT.addInt64("servedTimeMs");
 
     public static final RecordCodec CODEC = new RecordCodec(LAYOUT.getFields())
             .introduceFields(
@@ -80,7 +82,8 @@ public final class GlobalRecord {
                     ARE_GATEWAYS_LOST,
                     STEP_MS,
                     STEP_ORDER_ID,
-                    REMOVAL_CURSOR)
+                    REMOVAL_CURSOR,
+                    SERVED_TIME_MS)
             .introduceFields(
                     RulesVersion.V3,
                     OUTAGE_MS,

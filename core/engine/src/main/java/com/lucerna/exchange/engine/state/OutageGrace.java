@@ -16,11 +16,33 @@ public final class OutageGrace {
         if (state.hasRules(RulesVersion.V4) && GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.get(state.global) == 0) {
             GlobalRecord.LAST_CLIENT_INPUT_TIME_MS.set(state.global, steadyMs);
         }
-        if ((elapsedMs >= MIN_OUTAGE_MS && state.getNowMs() > 0) || isGatewayOutage(state, steadyMs)) {
+        long servedTimeMs = GlobalRecord.SERVED_TIME_MS.get(state.global);
+        long outageMs = servedTimeMs == 0 ? elapsedMs : steadyMs - servedTimeMs;
+        if ((outageMs >= MIN_OUTAGE_MS && state.getNowMs() > 0) || isGatewayOutage(state, steadyMs)) {
             GlobalRecord.GRACE_END_TIME_MS.set(state.global, steadyMs + GRACE_MS);
         } else if (isActive(state) && steadyMs >= GlobalRecord.GRACE_END_TIME_MS.get(state.global)) {
             GlobalRecord.GRACE_END_TIME_MS.set(state.global, 0);
             state.requestRiskScan();
+        }
+    }
+
+    /** Counts the present batch as one in which clients are served, and returns the previous time of that. */
+    public static long recordService(ExchangeState state) {
+        long previousTimeMs = GlobalRecord.SERVED_TIME_MS.get(state.global);
+        if (state.hasRules(RulesVersion.V4)) {
+            GlobalRecord.SERVED_TIME_MS.set(state.global, state.getSteadyMs());
+        }
+        return previousTimeMs == 0 ? state.getSteadyMs() : previousTimeMs;
+    }
+
+    /**
+     * Undoes {@link #recordService}, which returned {@code previousTimeMs}, because the leader reports an outage. A new
+     * exchange has one until its gateways start, so it counts only if positions exist.
+     */
+    public static void recordOutage(ExchangeState state, long previousTimeMs, int durationMs) {
+        if (hasOpenInterest(state)) {
+            long startTimeMs = Math.max(1, Math.min(previousTimeMs, state.getSteadyMs() - durationMs));
+            GlobalRecord.SERVED_TIME_MS.set(state.global, startTimeMs);
         }
     }
 

@@ -35,9 +35,11 @@ import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import org.agrona.DirectBuffer;
 
 /** Wires the rules to one state, and runs the steps of a batch. */
@@ -64,7 +66,10 @@ public final class BatchExecutor {
     private final DisconnectInputDecoder disconnect = new DisconnectInputDecoder();
     private final DepositInputDecoder deposit = new DepositInputDecoder();
     private final ShardLostInputDecoder shardLost = new ShardLostInputDecoder();
+    private final OutageInputDecoder outage = new OutageInputDecoder();
+    private final TimedDisconnectInputDecoder timedDisconnect = new TimedDisconnectInputDecoder();
     private int shardId;
+    private long previousServedTimeMs;
 
     public BatchExecutor(ExchangeState state, SignatureVerifier verifier) {
         this.state = state;
@@ -114,6 +119,7 @@ public final class BatchExecutor {
         GlobalRecord.POSITION.set(state.global, position);
         boolean hasInputs = input.countMessages(list, length) > 0;
         advanceClocks(timeMs, hasInputs, list + MessageList.LENGTH_BYTES);
+        previousServedTimeMs = OutageGrace.recordService(state);
         if (state.hasRules(RulesVersion.V3)) {
             state.lastOrderEvents.startTracking();
         }
@@ -191,6 +197,15 @@ public final class BatchExecutor {
             }
             case DisconnectInputDecoder.TEMPLATE_ID ->
                 connections.disconnectSession(input.wrapDecoder(disconnect, message));
+            case TimedDisconnectInputDecoder.TEMPLATE_ID -> {
+                connections.disconnectSession(input.wrapDecoder(timedDisconnect, message));
+                massCancels.fireDueTimers();
+            }
+            case OutageInputDecoder.TEMPLATE_ID ->
+                OutageGrace.recordOutage(
+                        state,
+                        previousServedTimeMs,
+                        input.wrapDecoder(outage, message).durationMs());
             case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(input.wrapDecoder(deposit, message));
             case ShardLostInputDecoder.TEMPLATE_ID -> {
                 connections.endSessionsOfShard(

@@ -7,6 +7,7 @@ import com.lucerna.exchange.engine.state.EngineLimits;
 import com.lucerna.exchange.engine.state.ExchangeState;
 import com.lucerna.exchange.engine.state.GlobalRecord;
 import com.lucerna.exchange.engine.state.KeyRecord;
+import com.lucerna.exchange.engine.state.RuleClocks;
 import com.lucerna.exchange.engine.state.SessionRecord;
 import com.lucerna.exchange.engine.state.Sessions;
 import com.lucerna.exchange.engine.trading.wire.EventWriter;
@@ -18,9 +19,13 @@ import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 
 /** Logins and disconnects. */
 final class Connections {
+    /** A client's next login is delayed as its disconnect was, so a delay up to this does not shorten the grace period. */
+    private static final long TOLERATED_DISCONNECT_DELAY_MS = 1_000;
+
     private final ExchangeState state;
     private final Sessions sessions;
     private final EventWriter events;
@@ -70,7 +75,18 @@ final class Connections {
     void disconnectSession(DisconnectInputDecoder disconnect) {
         long session = findConnectedSession(disconnect.sessionId(), disconnect.connectionId());
         if (session != NO_RECORD) {
-            markDisconnected(session, disconnect.isCleanLogout() == Flag.YES);
+            markDisconnected(session, disconnect.isCleanLogout() == Flag.YES, 0);
+        }
+    }
+
+    /** The timer may be due afterwards. */
+    void disconnectSession(TimedDisconnectInputDecoder disconnect) {
+        long session = findConnectedSession(disconnect.sessionId(), disconnect.connectionId());
+        if (session != NO_RECORD) {
+            long latestMs = RuleClocks.getLatestMs(state.global);
+            long delayMs = latestMs - Math.max(0, disconnect.timeMs());
+            markDisconnected(
+                    session, false, Math.max(delayMs, TOLERATED_DISCONNECT_DELAY_MS) - TOLERATED_DISCONNECT_DELAY_MS);
         }
     }
 
@@ -126,17 +142,19 @@ final class Connections {
 
     private void endSession(long session, SessionEndReason reason) {
         if (isConnected(session)) {
-            markDisconnected(session, false);
+            markDisconnected(session, false, 0);
             emitSessionEnded(session, reason);
         }
     }
 
-    private void markDisconnected(long session, boolean isClean) {
+    private void markDisconnected(long session, boolean isClean, long usedGraceMs) {
         sessions.table.prepareWrite(session);
         sessions.setConnected(session, false);
         if (!isClean && SessionRecord.CANCEL_ON_DISCONNECT.get(session) != 0) {
             state.timers.armDisconnectTimer(
-                    session, state.getSteadyMs() + GlobalRecord.DISCONNECT_GRACE_MS.get(state.global));
+                    session,
+                    state.getSteadyMs()
+                            + Math.max(0, GlobalRecord.DISCONNECT_GRACE_MS.get(state.global) - usedGraceMs));
             state.unconfirmedStep.recordDisconnect(session);
         }
     }

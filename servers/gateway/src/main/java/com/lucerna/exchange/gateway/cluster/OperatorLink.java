@@ -37,6 +37,8 @@ public final class OperatorLink {
     /** Operators send a status every 50 ms, so a longer silence means a frozen or unreachable one. */
     public static final long SILENCE_THRESHOLD_NS = MILLISECONDS.toNanos(300);
 
+    private static final int TIMED_DISCONNECT_RULES_VERSION = 4;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorLink.class);
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
     private static final long HEARTBEAT_INTERVAL_NS = SECONDS.toNanos(1);
@@ -93,6 +95,7 @@ public final class OperatorLink {
     private long term;
     private long verifiedPosition;
     private long timeMs;
+    private int rulesVersion;
     private int unusableMask;
 
     public OperatorLink(Context context, InetSocketAddress address, PeerIdentity identity, Handler handler) {
@@ -240,6 +243,11 @@ public final class OperatorLink {
         return isDiskFull;
     }
 
+    /** Returns whether the operator's rules know {@code TimedDisconnectInput}. */
+    public boolean acceptsTimedDisconnects() {
+        return rulesVersion >= TIMED_DISCONNECT_RULES_VERSION;
+    }
+
     public long getVerifiedPosition() {
         return verifiedPosition;
     }
@@ -264,6 +272,7 @@ public final class OperatorLink {
         term = status.term();
         verifiedPosition = status.verifiedPosition();
         timeMs = status.timeMs();
+        rulesVersion = status.rulesVersion();
         isElected = status.isElected() == Flag.YES;
         isControlLinkOffered = status.probeId() != 0;
         if (status.probeId() != 0) {

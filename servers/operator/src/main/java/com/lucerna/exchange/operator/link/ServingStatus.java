@@ -44,6 +44,7 @@ public record ServingStatus(
                 .verifiedPosition(verifiedPosition)
                 .timeMs(timeMs)
                 .nextGeneration(nextGeneration)
+                .rulesVersion(0)
                 .probeId(0)
                 .isElected(Flag.NO);
     }

@@ -6,6 +6,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
+import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayQueue;
@@ -15,8 +16,10 @@ import org.agrona.collections.IntArrayQueue;
  * of the previous entry, which the log has copied.
  */
 final class InputQueue {
-    private static final int PREFIX_BYTES =
-            LogEntry.HEADER_BYTES + MessageList.LENGTH_BYTES + Messages.HEADER_BYTES + ClockInputEncoder.BLOCK_LENGTH;
+    private static final int PREFIX_BYTES = LogEntry.HEADER_BYTES
+            + 2 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
+            + ClockInputEncoder.BLOCK_LENGTH
+            + OutageInputEncoder.BLOCK_LENGTH;
 
     /** The largest entry: one list of the largest size, or shorter lists that together are no larger. */
     static final int MAX_ENTRY_BYTES = PREFIX_BYTES + InputValidator.MAX_INPUTS_BYTES;
@@ -62,7 +65,7 @@ final class InputQueue {
     /**
      * Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full.
      *
-     * @param clockInput a list that precedes them: empty, or one {@code ClockInput}
+     * @param clockInput a list that precedes them: at most a {@code ClockInput} and an {@code OutageInput}
      */
     boolean appendBatch(LogAppender appender, long timeMs, MessageListWriter clockInput) {
         int length = closedLengths.isEmpty() ? openLength : closedLengths.peekInt();

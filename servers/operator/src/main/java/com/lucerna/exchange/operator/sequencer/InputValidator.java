@@ -9,6 +9,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import org.agrona.DirectBuffer;
 
 /**
@@ -36,7 +37,8 @@ final class InputValidator {
             int namedShardId = switch (input.getTemplateId()) {
                 case RequestsInputDecoder.TEMPLATE_ID,
                         LoginInputDecoder.TEMPLATE_ID,
-                        DisconnectInputDecoder.TEMPLATE_ID -> shardId;
+                        DisconnectInputDecoder.TEMPLATE_ID,
+                        TimedDisconnectInputDecoder.TEMPLATE_ID -> shardId;
                 case SourceInputDecoder.TEMPLATE_ID ->
                     input.decode(sourceDecoder).shardId();
                 case ShardLostInputDecoder.TEMPLATE_ID ->

@@ -13,6 +13,7 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.AbortRequestDecoder;
+import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.CommitNoticeEncoder;
 import com.lucerna.exchange.protocol.sbe.CommitProofDecoder;
 import com.lucerna.exchange.protocol.sbe.ControlHelloDecoder;
@@ -59,6 +60,7 @@ public final class OrderPort extends FrameListener {
     private final Runnable archiveLossHandler;
     private final Shard[] shards;
     private final @Nullable Shard[] shardsById;
+    private final ShardWatchdog watchdog;
     private final InputValidator validator = new InputValidator();
     private final FrameWriter writer = new FrameWriter();
     private final OperatorStatusEncoder statusEncoder = new OperatorStatusEncoder();
@@ -94,6 +96,7 @@ public final class OrderPort extends FrameListener {
         for (Shard shard : shards) {
             shardsById[shard.id] = shard;
         }
+        watchdog = new ShardWatchdog(shards, spec.settings().shardTimeoutMs(), nowNs);
         status = ServingStatus.createInitial(spec.getGeneration());
         nextStatusNs = nowNs;
     }
@@ -128,9 +131,11 @@ public final class OrderPort extends FrameListener {
         boolean isNewLeader = latest.role() != status.role();
         status = latest;
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
+        // The time in which this operator did not read does not count as the silence of a shard.
+        watchdog.recordFrames(hasPaused || isReadingPaused, sequencer.isAccepting() || raft.hasLiveLeader(), nowNs);
+        watchdog.recordService(sequencer.isAccepting() && !isNewLeader, latest.admission() != Admission.NONE, nowNs);
+        sequencer.setOutageMs(watchdog.getOutageMs(nowNs));
         for (Shard shard : shards) {
-            // The time in which this operator did not read does not count as the silence of a shard.
-            shard.isHeard |= hasPaused || isReadingPaused || isNewLeader || !sequencer.isAccepting();
             checkShard(shard, nowNs);
             if (isNewLeader) {
                 introduceLog(shard);
@@ -141,13 +146,7 @@ public final class OrderPort extends FrameListener {
     }
 
     private void checkShard(Shard shard, long nowNs) {
-        if (shard.isHeard) {
-            shard.isHeard = false;
-            shard.isLossLogged = false;
-            shard.lastHeardNs = nowNs;
-        } else if (!shard.isLossLogged
-                && nowNs - shard.lastHeardNs
-                        > TimeUnit.MILLISECONDS.toNanos(spec.settings().shardTimeoutMs())) {
+        if (watchdog.isLossDue(shard, nowNs)) {
             LOG.warn("Disconnecting the sessions of the silent gateway shardId={}", shard.id);
             shard.isLossLogged = true;
             shard.closeLink();
@@ -183,6 +182,7 @@ public final class OrderPort extends FrameListener {
                 && status.role() != OperatorRole.RETIRED;
         status.encode(writer.begin(statusEncoder), verifiedPosition, sequencer.getLatestTimeMs())
                 .historyId(spec.historyId())
+                .rulesVersion(sequencer.getRulesVersion())
                 .probeId(probeId)
                 .isElected(FrameWriter.toFlag(isElected));
         writer.send(link, statusEncoder);

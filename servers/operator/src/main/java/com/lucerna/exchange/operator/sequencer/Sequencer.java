@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class Sequencer {
     private static final long MAX_OFFSET_ERROR_MS = 10;
 
     private static final long MAX_V2_STEP_MS = TimeUnit.HOURS.toMillis(1);
-    private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
+    static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final OperatorSettings settings;
     private final RaftNode raft;
@@ -56,6 +57,8 @@ public final class Sequencer {
     private final DepositInputEncoder depositEncoder = new DepositInputEncoder();
     private final MessageListWriter clockInput = new MessageListWriter();
     private final ClockInputEncoder clockEncoder = new ClockInputEncoder();
+    private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
+    private long outageMs;
     private long loggedOffsetMs;
     private boolean isAccepting;
     private long acceptingTerm;
@@ -126,6 +129,16 @@ public final class Sequencer {
         queueOwnInputs();
     }
 
+    /** Sets for how long no client has been able to send a request, or 0 if one can. The following batches record it. */
+    void setOutageMs(long durationMs) {
+        outageMs = durationMs;
+    }
+
+    /** Returns the rules version under which accepted inputs execute, or 0 if none is accepted. */
+    int getRulesVersion() {
+        return isAccepting ? appender.getProjectedState().getRulesVersion() : 0;
+    }
+
     /** Appends the entries that are due, and returns their count. */
     public int appendEntries() {
         if (!isAccepting || !canAppendBatches() || raft.getTerm() != acceptingTerm) {
@@ -165,6 +178,9 @@ public final class Sequencer {
                     .begin(clockEncoder)
                     .earliestOffsetMs(earliestOffsetMs)
                     .latestOffsetMs(latestOffsetMs));
+        }
+        if (outageMs > 0 && state.getRulesVersion() >= RulesVersion.V4) {
+            clockInput.end(clockInput.begin(outageEncoder).durationMs(Math.clamp(outageMs, 0, Integer.MAX_VALUE)));
         }
         if (!inputs.appendBatch(appender, timeMs, clockInput)) {
             return false;

@@ -25,7 +25,9 @@ final class Shard {
     /** Set by each frame, and cleared by the periodic check for silence. */
     boolean isHeard;
 
-    long lastHeardNs;
+    /** The time since its last frame in which this operator knew a leader. */
+    long silenceNs;
+
     boolean isLossLogged;
 
     Shard(int id) {

@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.state.LogEntry;
@@ -10,6 +9,7 @@ import com.lucerna.exchange.protocol.MessageList;
 import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
+import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -32,11 +32,30 @@ class ShardLossTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-core-03", message = "a ShardLostInput after 8.5 s of silence")
     void logsTheLossOfAShardThatIsSilentAcrossAChangeOfLeader() {
         runWithSilentShard(OperatorRole.FOLLOWER, 4_000);
         runWithSilentShard(OperatorRole.LEADER, 4_500);
         assertThat(isLossLogged).as("a ShardLostInput after 8.5 s of silence").isTrue();
+    }
+
+    @Test
+    void newLeaderLogsNoLossBeforeItCouldHandOver() {
+        runWithSilentShard(OperatorRole.FOLLOWER, 60_000);
+        isLossLogged = false;
+        runWithSilentShard(OperatorRole.LEADER, 2_000);
+        assertThat(isLossLogged).isFalse();
+        runWithSilentShard(OperatorRole.LEADER, 200);
+        assertThat(isLossLogged).isTrue();
+    }
+
+    @Test
+    void newLeaderReportsTheOutageOfItsSilentShardsInEveryBatch() {
+        runWithSilentShard(OperatorRole.FOLLOWER, 1_000);
+        for (int index = 0; index < 3; index++) {
+            runWithSilentShard(OperatorRole.LEADER, 500);
+            assertThat(hasInput(fixture.getLastEntry(), OutageInputDecoder.TEMPLATE_ID))
+                    .isTrue();
+        }
     }
 
     private void runWithSilentShard(OperatorRole role, long durationMs) {
@@ -46,17 +65,17 @@ class ShardLossTest {
             fixture.port.publishStatus(status, 0, fixture.nowNs);
             long lastIndex = fixture.getLastIndex();
             fixture.advanceTimeMs(STEP_MS);
-            isLossLogged |= fixture.getLastIndex() > lastIndex && hasShardLoss(fixture.getLastEntry());
+            isLossLogged |= fixture.getLastIndex() > lastIndex
+                    && hasInput(fixture.getLastEntry(), ShardLostInputDecoder.TEMPLATE_ID);
             fixture.verifyLog();
         }
     }
 
-    private static boolean hasShardLoss(LogEntry entry) {
+    private static boolean hasInput(LogEntry entry, int templateId) {
         for (int offset = entry.getPayloadOffset();
                 offset < entry.getLength();
                 offset = MessageList.getNextItemOffset(entry.getBuffer(), offset)) {
-            if (Messages.getTemplateId(entry.getBuffer(), offset + MessageList.LENGTH_BYTES)
-                    == ShardLostInputDecoder.TEMPLATE_ID) {
+            if (Messages.getTemplateId(entry.getBuffer(), offset + MessageList.LENGTH_BYTES) == templateId) {
                 return true;
             }
         }

@@ -5,9 +5,11 @@ import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
+import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputEncoder;
 import java.util.function.Consumer;
 
 /** Encodes log inputs. */
@@ -51,6 +53,16 @@ public final class Inputs {
                 input -> input.sessionId(sessionId)
                         .connectionId(connectionId)
                         .isCleanLogout(convertToFlag(isCleanLogout)));
+    }
+
+    public static EncodedMessage encodeTimedDisconnect(int sessionId, int connectionId, long timeMs) {
+        return EncodedMessage.encodeMessage(
+                new TimedDisconnectInputEncoder(),
+                input -> input.sessionId(sessionId).connectionId(connectionId).timeMs(timeMs));
+    }
+
+    public static EncodedMessage encodeOutage(int durationMs) {
+        return EncodedMessage.encodeMessage(new OutageInputEncoder(), input -> input.durationMs(durationMs));
     }
 
     public static EncodedMessage encodeDeposit(long depositNumber, int accountId, long amount) {

@@ -3,6 +3,7 @@ package com.lucerna.exchange.reference.model;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -15,6 +16,12 @@ final class Clocks {
     private final ExchangeState state;
     private long lastClientInputTimeMs;
     private boolean areGatewaysLost;
+    /** The steady time at which the outage began that the last batch reported, or 0. */
+    private long outageStartMs;
+    /** The start of an outage that the present batch would continue. */
+    private long continuedStartMs;
+    /** Whether the last batch ran under rules version 4. */
+    private boolean hasPreviousBatch;
 
     Clocks(ExchangeState state) {
         this.state = state;
@@ -57,6 +64,12 @@ final class Clocks {
         if (state.hasRules(RulesVersion.V4) && lastClientInputTimeMs == 0) {
             lastClientInputTimeMs = steadyMs;
         }
+        if (outageStartMs != 0 && steadyMs - outageStartMs >= 5_000) {
+            state.graceEndTimeMs = steadyMs + 30_000;
+        }
+        continuedStartMs = outageStartMs != 0 ? outageStartMs : hasPreviousBatch ? state.steadyMs : steadyMs;
+        outageStartMs = 0;
+        hasPreviousBatch = state.hasRules(RulesVersion.V4);
         extendGraceIfGatewaysAreLost(steadyMs);
         state.isScanRequested |= state.steadyMs < state.graceEndTimeMs && state.graceEndTimeMs <= steadyMs;
         state.nowMs = nowMs;
@@ -73,11 +86,16 @@ final class Clocks {
         if (input instanceof LoginInputDecoder || input instanceof RequestsInputDecoder) {
             lastClientInputTimeMs = state.steadyMs;
             areGatewaysLost = false;
+        } else if (input instanceof OutageInputDecoder outage && hasOpenInterest()) {
+            outageStartMs = Math.clamp(state.steadyMs - outage.durationMs(), 1, continuedStartMs);
         } else if (input instanceof ShardLostInputDecoder) {
-            areGatewaysLost |= state.sessions.stream().noneMatch(session -> session.isConnected)
-                    && state.markets.values().stream().anyMatch(market -> state.computeOpenInterestLots(market) > 0);
+            areGatewaysLost |= state.sessions.stream().noneMatch(session -> session.isConnected) && hasOpenInterest();
             extendGraceIfGatewaysAreLost(state.steadyMs);
         }
+    }
+
+    private boolean hasOpenInterest() {
+        return state.markets.values().stream().anyMatch(market -> state.computeOpenInterestLots(market) > 0);
     }
 
     private void extendGraceIfGatewaysAreLost(long steadyMs) {
@@ -90,6 +108,8 @@ final class Clocks {
     void returnToVersion3() {
         state.unconfirmedStep.endStep(/* isUndone= */ false);
         state.removalCursor = 0;
+        outageStartMs = 0;
+        hasPreviousBatch = false;
         lastClientInputTimeMs = 0;
         areGatewaysLost = false;
     }

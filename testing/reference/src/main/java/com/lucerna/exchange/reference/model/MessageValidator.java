@@ -22,6 +22,7 @@ import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
@@ -37,6 +38,7 @@ import com.lucerna.exchange.protocol.sbe.SetWithdrawalsPausedDecoder;
 import com.lucerna.exchange.protocol.sbe.SettleFundingDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.Arrays;
@@ -80,7 +82,10 @@ final class MessageValidator {
     }
 
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
-        if (decoder instanceof CancelMatchingOrderDecoder || decoder instanceof AmendMatchingOrderDecoder) {
+        if (decoder instanceof CancelMatchingOrderDecoder
+                || decoder instanceof OutageInputDecoder
+                || decoder instanceof TimedDisconnectInputDecoder
+                || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();
         }
         if (version > 1) {

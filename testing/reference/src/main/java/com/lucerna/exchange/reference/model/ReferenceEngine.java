@@ -27,6 +27,7 @@ import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SetDeadManSwitchDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
 import com.lucerna.exchange.protocol.sbe.SourceInputDecoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.WithdrawDecoder;
 import com.lucerna.exchange.reference.driver.BatchExecutor;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
@@ -95,6 +96,10 @@ public final class ReferenceEngine implements BatchExecutor {
                 case LoginInputDecoder input -> sessions.handleLogin(shardId, input);
                 case RequestsInputDecoder input -> sessions.handleRequests(shardId, input, this::executeCommand);
                 case DisconnectInputDecoder input -> sessions.handleDisconnect(input);
+                case TimedDisconnectInputDecoder input -> {
+                    sessions.handleDisconnect(input);
+                    timers.fireTimers();
+                }
                 case ShardLostInputDecoder input ->
                     sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
                 case DepositInputDecoder input -> ledger.creditDeposit(input);

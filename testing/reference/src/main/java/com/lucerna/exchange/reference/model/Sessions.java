@@ -15,6 +15,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import com.lucerna.exchange.protocol.sbe.SessionEndReason;
 import com.lucerna.exchange.protocol.sbe.SessionEndedOutputEncoder;
+import com.lucerna.exchange.protocol.sbe.TimedDisconnectInputDecoder;
 import com.lucerna.exchange.reference.driver.EncodedMessage;
 import java.util.List;
 import java.util.Optional;
@@ -119,23 +120,31 @@ final class Sessions {
 
     void handleDisconnect(DisconnectInputDecoder input) {
         findConnectedSession(input.sessionId(), input.connectionId())
-                .ifPresent(session -> disconnectSession(session, input.isCleanLogout() == Flag.YES));
+                .ifPresent(session -> disconnectSession(session, input.isCleanLogout() == Flag.YES, 0));
+    }
+
+    void handleDisconnect(TimedDisconnectInputDecoder input) {
+        long delayMs = state.latestMs - Math.clamp(input.timeMs(), 0, state.latestMs);
+        findConnectedSession(input.sessionId(), input.connectionId())
+                .ifPresent(session ->
+                        disconnectSession(session, false, Math.clamp(delayMs - 1_000, 0, state.disconnectGraceMs)));
     }
 
     void endSessions(Predicate<Session> filter, SessionEndReason reason) {
         for (Session session : state.sessions) {
             if (session.isConnected && filter.test(session)) {
-                disconnectSession(session, false);
+                disconnectSession(session, false, 0);
                 emitSessionEnded(session, reason);
             }
         }
     }
 
-    private void disconnectSession(Session session, boolean isCleanLogout) {
+    private void disconnectSession(Session session, boolean isCleanLogout, long usedGraceMs) {
         session.isConnected = false;
         if (session.cancelsOnDisconnect && !isCleanLogout) {
             state.timerDeadlinesMs.put(
-                    new ExchangeState.TimerId(true, session.id, 0), state.steadyMs + state.disconnectGraceMs);
+                    new ExchangeState.TimerId(true, session.id, 0),
+                    state.steadyMs + state.disconnectGraceMs - usedGraceMs);
             state.unconfirmedStep.recordArming(new ExchangeState.TimerId(true, session.id, 0));
         }
     }

@@ -6,7 +6,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.Side;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,6 @@ class OutageGraceTest {
     private static final long POSITION_LOTS = 900_000;
 
     @Test
-    @ExpectedFailure(bug = "new-core-01", message = "the position of a solvent account after the outage")
     void outageThroughStalledLogDisksStartsTheGracePeriod() {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.waitUntilHealthy();
