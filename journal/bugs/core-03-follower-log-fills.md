@@ -19,3 +19,6 @@ reports no space, and counts as having enough.
 
 **Tests.** `SmallLogVolumeTest.tradingResumesAfterARequiredFollowerRunsShortOfLogSpace`, `followerWithASmallVolumeStaysAbleToCompleteAMajority` and
 `fullFollowerThatTheMajorityDoesNotNeedCausesNoRefusal`.
+
+The load of a checkpoint by a full follower has no test: at the simulator's small replay limit, the leader names a target first. It was seen on real
+processes, with a follower on 8 MiB that was paused for 20 s.
