@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Shares a number of items, such as connections, fairly between their sources. One source, such as a proxy, may hold all that the others
  * leave. Once all are taken, a new item replaces the oldest one of the source that holds the most, if that is more than
  * its own then would. Otherwise the first item of a source replaces a random anonymous one, and any other is refused. An item is
- * anonymous until {@link #moveItem}, and the others are not replaced while the anonymous ones fill over half the quota. Thread-safe.
+ * anonymous until {@link #moveItem}. Thread-safe.
  */
 public final class SourceQuota<T> {
     private final int capacity;
@@ -75,9 +75,7 @@ public final class SourceQuota<T> {
 
     private @Nullable T selectEviction(@Nullable Holder<T> own) {
         SequencedSet<T> largest = holdersBySize.last().items;
-        boolean isProtected =
-                !indexesByAnonymousItem.containsKey(largest.getFirst()) && anonymousItems.size() > capacity / 2;
-        if (largest.size() > (own == null ? 0 : own.items.size()) + 1 && !isProtected) {
+        if (largest.size() > (own == null ? 0 : own.items.size()) + 1) {
             return largest.getFirst();
         }
         // In a login storm the oldest item is about to authenticate, so replacing it would let nobody finish.

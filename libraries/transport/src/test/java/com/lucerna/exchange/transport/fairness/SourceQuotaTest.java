@@ -50,12 +50,13 @@ final class SourceQuotaTest {
     }
 
     @Test
-    void keepsTheItemsOfAKeyWhileMostItemsAreAnonymous() {
-        var largeQuota = new SourceQuota<Integer>(10);
-        IntStream.range(0, 10).forEach(item -> largeQuota.addItem(item, item));
-        IntStream.range(0, 3).forEach(item -> largeQuota.moveItem("key", item));
+    void admitsASecondItemOfASourceWhileAKeyHoldsTheMost() {
+        var largeQuota = new SourceQuota<Integer>(20);
+        IntStream.range(0, 19).forEach(item -> largeQuota.addItem("address " + item % 4, item));
+        IntStream.range(0, 7).forEach(item -> largeQuota.moveItem("key", item));
+        largeQuota.addItem("trader", 19);
 
-        assertThat(largeQuota.addItem(10, 10)).isBetween(3, 9);
+        assertThat(largeQuota.addItem("trader", 20)).isLessThan(19);
     }
 
     /** The oldest item authenticates after each ten arrivals, if it is still there. */
