@@ -62,7 +62,7 @@ public final class RevocationList {
     }
 
     /** Adds the entries that the authority's file has now. */
-    void refreshEntries() {
+    public void refreshEntries() {
         if (authorityFile == null) {
             return;
         }

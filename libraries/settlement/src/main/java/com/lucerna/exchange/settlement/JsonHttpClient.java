@@ -7,8 +7,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSessionContext;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Sends JSON requests to the registry or its mirror. It never repeats a request that it has sent. */
@@ -19,14 +26,24 @@ public final class JsonHttpClient implements AutoCloseable {
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
     private final URI baseUri;
-    private final HttpClient client;
+    private final SSLContext sslContext;
+    private volatile HttpClient client;
+    private boolean isClosed;
+
+    /** The server's certificate in the last response, or null. */
+    private volatile @Nullable X509Certificate serverCertificate;
 
     /** Creates a client for {@code baseUri}, such as {@code https://127.0.0.1:7100}. */
     public JsonHttpClient(URI baseUri, SSLContext sslContext) {
         int port = PortMapper.loadProvider().mapPort(baseUri.getPort());
         this.baseUri =
                 baseUri.resolve(port == baseUri.getPort() ? "/v1/" : "//" + baseUri.getHost() + ":" + port + "/v1/");
-        client = HttpClient.newBuilder()
+        this.sslContext = sslContext;
+        client = createClient(sslContext);
+    }
+
+    private static HttpClient createClient(SSLContext sslContext) {
+        return HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .sslContext(sslContext)
@@ -35,8 +52,37 @@ public final class JsonHttpClient implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        isClosed = true;
         client.shutdownNow();
+    }
+
+    /** Returns whether {@code certificate} is revoked, and then drops the connections and TLS sessions that would avoid a handshake. */
+    private boolean discardIfRevoked(@Nullable X509Certificate certificate) {
+        if (certificate == null || !RegistryTls.isRevoked(sslContext, certificate)) {
+            return false;
+        }
+        synchronized (this) {
+            serverCertificate = null;
+            client.shutdownNow();
+            SSLSessionContext sessions = sslContext.getClientSessionContext();
+            Collections.list(sessions.getIds()).stream()
+                    .map(sessions::getSession)
+                    .filter(Objects::nonNull)
+                    .forEach(SSLSession::invalidate);
+            client = isClosed ? client : createClient(sslContext);
+        }
+        return true;
+    }
+
+    private void checkServer(HttpResponse<?> response) throws SSLException {
+        if (response.sslSession().isPresent()) {
+            var certificate = (X509Certificate) response.sslSession().get().getPeerCertificates()[0];
+            serverCertificate = certificate;
+            if (discardIfRevoked(certificate)) {
+                throw new SSLException("the certificate is revoked: subject=" + certificate.getSubjectX500Principal());
+            }
+        }
     }
 
     public <T> T getResource(String path, Class<T> responseType) {
@@ -87,7 +133,9 @@ public final class JsonHttpClient implements AutoCloseable {
     private <T> T sendRequest(HttpRequest request, Class<T> responseType) {
         String failure = "the registry gave no valid answer for uri=" + request.uri();
         try {
+            discardIfRevoked(serverCertificate);
             HttpResponse<byte[]> response = connectAndSend(request);
+            checkServer(response);
             if (response.statusCode() == 200) {
                 return RegistryJson.MAPPER.readValue(response.body(), responseType);
             }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.settlement;
 
 import com.lucerna.exchange.config.AuthorityTrustManager;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.RevocationList;
 import com.lucerna.exchange.config.SecretFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
@@ -12,6 +13,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -24,7 +29,21 @@ public final class RegistryTls {
 
     private static final char[] NO_PASSWORD = {};
 
+    /** An {@link SSLContext} does not reveal its trust manager. */
+    private static final Map<SSLContext, RevocationList> REVOCATIONS_BY_CONTEXT =
+            Collections.synchronizedMap(new WeakHashMap<>());
+
     private RegistryTls() {}
+
+    /** Returns whether the authority of a context from this class has revoked {@code certificate} by now. */
+    static boolean isRevoked(SSLContext context, X509Certificate certificate) {
+        RevocationList revocations = REVOCATIONS_BY_CONTEXT.get(context);
+        if (revocations == null) {
+            return false;
+        }
+        revocations.refreshEntries();
+        return revocations.isRevoked(certificate);
+    }
 
     /** Returns the context of an anonymous client. All files are in PEM encoding. */
     public static SSLContext createClientContext(Path authorityFile) {
@@ -72,6 +91,7 @@ public final class RegistryTls {
             var trustManager = new RegistryTrustManager(authority, serverSubject);
             SSLContext context = SSLContext.getInstance("TLSv1.3");
             context.init(keyManagers, new TrustManager[] {trustManager}, null);
+            REVOCATIONS_BY_CONTEXT.put(context, authority.getRevocations());
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot create a TLS 1.3 context", e);

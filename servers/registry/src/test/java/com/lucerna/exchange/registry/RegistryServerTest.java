@@ -105,6 +105,21 @@ class RegistryServerTest {
     }
 
     @Test
+    void connectedClientRefusesARegistryWhoseCertificateIsRevoked() throws IOException {
+        RegistryServer server = startServer(Role.REGISTRY, "127.0.0.1");
+        HttpRegistry client = createOperatorClient(server);
+        client.getStatus();
+
+        revokeCertificate(Role.REGISTRY);
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> client.fundAccounts(LARGE_REQUEST))
+                    .hasStackTraceContaining("the certificate is revoked");
+        }
+        assertThat(registry.getStatus().lastDepositNumber()).isZero();
+    }
+
+    @Test
     void registersACheckpointInWhichEveryAccountHasWithdrawn() {
         HttpRegistry client = createOperatorClient(startServer(Role.REGISTRY, "127.0.0.1"));
         registerLargestCheckpoint(client);
