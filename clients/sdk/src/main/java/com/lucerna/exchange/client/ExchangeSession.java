@@ -29,6 +29,7 @@ import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.SubscriptionReplyDecoder;
 import com.lucerna.exchange.transport.Link;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
@@ -169,6 +170,11 @@ public final class ExchangeSession {
      */
     public CompletableFuture<Boolean> getSubscriptionStart(FeedKind feed, int marketId) {
         return selectSession(feed).subscriptions.getStart(feed, marketId);
+    }
+
+    /** Returns the sequence number of a subscription's next event, which is 0 while unknown, or nothing without a subscription. */
+    public OptionalLong findNextSequence(FeedKind feed, int marketId) {
+        return selectSession(feed).subscriptions.findNextSequence(feed, marketId);
     }
 
     private void openMarketData() {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client.history;
 
 import com.lucerna.exchange.client.AsyncSession;
 import com.lucerna.exchange.client.ExchangeException;
+import com.lucerna.exchange.client.ExchangeSession;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.client.SessionListener;
 import com.lucerna.exchange.config.ConfigChecks;
@@ -19,12 +20,13 @@ import org.agrona.DirectBuffer;
  * archive, while the live events wait.
  */
 public final class AccountStream implements SessionListener {
+    private static final System.Logger LOGGER = System.getLogger(AccountStream.class.getName());
     private static final int RETRY_DELAY_MS = 250;
 
     /** Older waiting events are dropped, and read from the archive too. */
     private static final int MAX_WAITING_EVENTS = 65_536;
 
-    /** Receives the stream on the session's thread. */
+    /** Receives the stream on the session's thread. An exception is logged, and the stream continues with the next event. */
     public interface Listener {
         void onEvent(AccountEvent event);
 
@@ -59,8 +61,27 @@ public final class AccountStream implements SessionListener {
         ConfigChecks.checkRange("fromSequence", fromSequence, 0, lastSequence + 1);
         var stream = new AccountStream(session, fromSequence == 0 ? lastSequence + 1 : fromSequence, listener);
         session.setAccountListener(stream);
-        session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
+        if (session.getSession().findNextSequence(FeedKind.ACCOUNT, 0).isPresent()) {
+            stream.joinSubscription();
+        } else {
+            session.getSession().subscribe(FeedKind.ACCOUNT, 0, stream.nextSequence);
+        }
         return stream;
+    }
+
+    /** A replacement would make the session's listener skip or repeat events, so the archive supplies those before the feed's. */
+    private void joinSubscription() {
+        ExchangeSession feed = session.getSession();
+        feed.subscribe(FeedKind.ACCOUNT, 0, 0);
+        var _ = feed.getSubscriptionStart(FeedKind.ACCOUNT, 0).thenRun(() -> {
+            long feedSequence = feed.findNextSequence(FeedKind.ACCOUNT, 0).orElse(0);
+            if (feedSequence == 0) {
+                onStreamGap(FeedKind.ACCOUNT, 0, false);
+            } else if (!isRecovering) {
+                isRecovering = true;
+                recoverThrough(feedSequence - 1);
+            }
+        });
     }
 
     @Override
@@ -125,7 +146,7 @@ public final class AccountStream implements SessionListener {
                     if (failure == null) {
                         handler.accept(result);
                     } else {
-                        listener.onDelay(Objects.requireNonNullElse(failure.getCause(), failure));
+                        callListener(() -> listener.onDelay(Objects.requireNonNullElse(failure.getCause(), failure)));
                         awaitRead(read, handler);
                     }
                 }));
@@ -135,14 +156,23 @@ public final class AccountStream implements SessionListener {
         if (event.sequence() >= nextSequence) {
             skipTo(event.sequence());
             nextSequence++;
-            listener.onEvent(event);
+            callListener(() -> listener.onEvent(event));
         }
     }
 
     private void skipTo(long sequence) {
         if (sequence > nextSequence) {
-            listener.onMissingEvents(nextSequence, sequence - 1);
+            callListener(() -> listener.onMissingEvents(nextSequence, sequence - 1));
             nextSequence = sequence;
+        }
+    }
+
+    /** An exception of the listener must not interrupt the recovery, or keep an event from the session's other listener. */
+    private static void callListener(Runnable call) {
+        try {
+            call.run();
+        } catch (RuntimeException failure) {
+            LOGGER.log(System.Logger.Level.ERROR, "an account stream's listener failed", failure);
         }
     }
 }

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.UnsubscribeEncoder;
 import com.lucerna.exchange.transport.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -118,6 +119,11 @@ public final class Subscriptions {
 
     public boolean hasSubscription(FeedKind feed, int marketId) {
         return subscriptions.containsKey(computeKey(feed, marketId));
+    }
+
+    public OptionalLong findNextSequence(FeedKind feed, int marketId) {
+        Subscription subscription = subscriptions.get(computeKey(feed, marketId));
+        return subscription == null ? OptionalLong.empty() : OptionalLong.of(subscription.nextSequence);
     }
 
     /** Returns a future of whether the gateway has started the subscription. */
