@@ -16,7 +16,11 @@ of a gap and for imported fills. Neither need be a gap for the account, so a cha
 **Fix.** `HistoryWindow` collects the gaps of all pages. An archive reports the cursor's millisecond as a gap if the cursor names none of its
 rows. The opening balances of a gap share one ordinal, so two archives that resume at one checkpoint number the later rows alike.
 
-**Cost.** Up to six point reads for each later page of fills or of the ledger.
+After a reply with gaps, `ArchiveLinks` asks one other archive, and prefers the one that lacks less. It does so at most every 10 s, because with a
+retention nearly every reply has a gap. Until then a call can still be refused for a gap that another archive does not have.
 
-**Test.** `HistoryCallTest.refusesOrCompletesAListWhoseFirstPageHasAGap`, `endsTheLatestRowsAtAGapThatOnlyTheFirstPageNames` and
-`HistoryPagingTest`.
+**Cost.** Up to six point reads for each later page of fills or of the ledger. If the other archive is silent, the read that
+compares them waits 2 s.
+
+**Test.** `HistoryCallTest.refusesOrCompletesAListWhoseFirstPageHasAGap`, `endsTheLatestRowsAtAGapThatOnlyTheFirstPageNames`,
+`HistoryPagingTest` and `ArchiveChoiceTest`.

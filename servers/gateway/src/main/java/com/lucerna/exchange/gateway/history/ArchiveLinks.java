@@ -3,9 +3,11 @@ package com.lucerna.exchange.gateway.history;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.MessageWriter;
+import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.ArchiveQueryEncoder;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusalReason;
 import com.lucerna.exchange.protocol.sbe.HistoryRefusedEncoder;
+import com.lucerna.exchange.protocol.sbe.HistoryReplyDecoder;
 import com.lucerna.exchange.protocol.sbe.LinkReplyDecoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkKind;
@@ -20,10 +22,18 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A shard's links to the archives, opened on demand. A read goes to each archive in turn until one answers it. */
+/**
+ * A shard's links to the archives, opened on demand. A read goes to each archive in turn until one answers it. If that
+ * reply has gaps, another archive is asked too, and the one that lacks less serves this read and the later ones.
+ */
 public final class ArchiveLinks implements LinkListener {
     private static final long REPLY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** All archives may have the same gaps, and the other may be silent, so few reads wait for a second reply. */
+    private static final long COMPARISON_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** Receives the reply message of a read. */
     public interface ReplyHandler {
@@ -33,7 +43,16 @@ public final class ArchiveLinks implements LinkListener {
     /** A {@code HistoryQuery} whose answer must cover the log up to {@code minPosition} and {@code minTimeMs}. */
     public record Query(long queryId, int accountId, long minPosition, long minTimeMs, DirectBuffer message) {}
 
-    private record Attempt(Query query, int archiveIndex, int attemptCount, Link link, long startNs) {}
+    private record Reply(int archiveIndex, long position, DirectBuffer message, long missingMs) {}
+
+    /** {@code firstReply} is another archive's, with gaps. */
+    private record Attempt(
+            Query query,
+            int archiveIndex,
+            int attemptCount,
+            Link link,
+            long startNs,
+            @Nullable Reply firstReply) {}
 
     private final List<InetSocketAddress> addresses;
     private final Network network;
@@ -47,16 +66,19 @@ public final class ArchiveLinks implements LinkListener {
     private final Frame frame = new Frame();
     private int preferredIndex;
     private long lastReplyNs;
+    private long nextComparisonNs;
+    private int comparisonCount;
 
     public ArchiveLinks(List<InetSocketAddress> addresses, Network network, NanoClock clock, ReplyHandler handler) {
         this.addresses = addresses;
         this.network = network;
         this.clock = clock;
         this.handler = handler;
+        nextComparisonNs = clock.nanoTime();
     }
 
     public void sendQuery(Query query) {
-        startAttempt(query, preferredIndex, 1);
+        startAttempt(query, preferredIndex, 1, null);
     }
 
     public void pollTimers(long nowNs) {
@@ -69,7 +91,7 @@ public final class ArchiveLinks implements LinkListener {
         }
     }
 
-    private void startAttempt(Query query, int archiveIndex, int attemptCount) {
+    private void startAttempt(Query query, int archiveIndex, int attemptCount, @Nullable Reply firstReply) {
         if (attemptCount > addresses.size()) {
             var refusal = writer.begin(new HistoryRefusedEncoder())
                     .reason(
@@ -86,7 +108,8 @@ public final class ArchiveLinks implements LinkListener {
         }
         Link link = linksByArchiveIndex.computeIfAbsent(
                 archiveIndex, index -> network.connect(addresses.get(index), LinkKind.INTERNAL, this));
-        attempts.put(query.queryId(), new Attempt(query, archiveIndex, attemptCount, link, clock.nanoTime()));
+        attempts.put(
+                query.queryId(), new Attempt(query, archiveIndex, attemptCount, link, clock.nanoTime(), firstReply));
         if (link.getAttachment() instanceof PeerIdentity) {
             writeQuery(link, query);
         }
@@ -94,7 +117,57 @@ public final class ArchiveLinks implements LinkListener {
 
     private void retryAttempt(Attempt failed) {
         attempts.remove(failed.query().queryId());
-        startAttempt(failed.query(), (failed.archiveIndex() + 1) % addresses.size(), failed.attemptCount() + 1);
+        if (failed.firstReply() != null) {
+            deliverReply(failed.query(), failed.firstReply());
+        } else {
+            startAttempt(
+                    failed.query(), (failed.archiveIndex() + 1) % addresses.size(), failed.attemptCount() + 1, null);
+        }
+    }
+
+    private void handleReply(Attempt attempt, long position, DirectBuffer message) {
+        var reply = new Reply(attempt.archiveIndex(), position, message, measureMissingMs(message));
+        Reply first = attempt.firstReply();
+        if (first != null) {
+            Reply better = reply.missingMs() < first.missingMs() ? reply : first;
+            preferredIndex = better.archiveIndex();
+            deliverReply(attempt.query(), better);
+        } else if (reply.missingMs() > 0
+                && attempt.attemptCount() == 1
+                && addresses.size() > 1
+                && clock.nanoTime() - nextComparisonNs >= 0) {
+            nextComparisonNs = clock.nanoTime() + COMPARISON_INTERVAL_NS;
+            var copy = new UnsafeBuffer(new byte[message.capacity()]);
+            copy.putBytes(0, message, 0, message.capacity());
+            int otherIndex = (reply.archiveIndex() + 1 + comparisonCount++ % (addresses.size() - 1)) % addresses.size();
+            startAttempt(
+                    attempt.query(), otherIndex, 2, new Reply(reply.archiveIndex(), position, copy, reply.missingMs()));
+        } else {
+            // A late reply of the previously preferred archive must not undo a comparison.
+            preferredIndex = attempt.attemptCount() > 1 ? reply.archiveIndex() : preferredIndex;
+            deliverReply(attempt.query(), reply);
+        }
+    }
+
+    /** Returns the total length of a reply's gaps. */
+    private static long measureMissingMs(DirectBuffer message) {
+        long missingMs = 0;
+        if (Messages.getTemplateId(message, 0) == HistoryReplyDecoder.TEMPLATE_ID) {
+            for (var gap :
+                    Messages.wrapDecoder(new HistoryReplyDecoder(), message, 0).gaps()) {
+                missingMs += gap.toTimeMs() - gap.fromTimeMs() + 1;
+            }
+        }
+        return missingMs;
+    }
+
+    private void deliverReply(Query query, Reply reply) {
+        handler.onReply(
+                query.queryId(),
+                reply.position(),
+                reply.message(),
+                0,
+                reply.message().capacity());
     }
 
     private void writeQuery(Link link, Query query) {
@@ -143,13 +216,10 @@ public final class ArchiveLinks implements LinkListener {
             retryAttempt(attempt);
         } else {
             attempts.remove(replyDecoder.readId());
-            preferredIndex = attempt.archiveIndex();
-            handler.onReply(
-                    replyDecoder.readId(),
+            handleReply(
+                    attempt,
                     replyDecoder.position(),
-                    buffer,
-                    frame.getDataOffset(Integer.BYTES),
-                    replyLength);
+                    new UnsafeBuffer(buffer, frame.getDataOffset(Integer.BYTES), replyLength));
         }
     }
 
