@@ -11,8 +11,10 @@ import com.lucerna.exchange.protocol.sbe.SideFilter;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code lucerna order}. */
 @Command(
@@ -37,10 +39,13 @@ public final class OrderCommand implements Subcommand {
         @Parameters(paramLabel = "ORDER_ID")
         private long orderId;
 
-        @Option(names = "--price")
+        @Option(names = "--price", converter = PositiveDecimalConverter.class)
         private BigDecimal price = BigDecimal.ZERO;
 
-        @Option(names = "--quantity", description = "The new total, fills included.")
+        @Option(
+                names = "--quantity",
+                converter = PositiveDecimalConverter.class,
+                description = "The new total, fills included.")
         private BigDecimal quantity = BigDecimal.ZERO;
 
         @Override
@@ -52,6 +57,18 @@ public final class OrderCommand implements Subcommand {
             CommandResult result =
                     client.execute(new Commands().amendOrder(orderId, market.toTicks(price), market.toLots(quantity)));
             return reportResult(result, describeOrder(result, market));
+        }
+    }
+
+    /** The protocol reads 0 as "keep the present value", so only an absent option may give it. */
+    static final class PositiveDecimalConverter implements ITypeConverter<BigDecimal> {
+        @Override
+        public BigDecimal convert(String text) {
+            var value = new BigDecimal(text);
+            if (value.signum() <= 0) {
+                throw new TypeConversionException("value=" + text + " is not positive");
+            }
+            return value;
         }
     }
 

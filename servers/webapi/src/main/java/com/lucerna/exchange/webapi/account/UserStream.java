@@ -76,6 +76,8 @@ public final class UserStream {
     /** Events are handled in order, each once its market is in the catalog. */
     private CompletableFuture<?> lastEvent = CompletableFuture.completedFuture(true);
 
+    private long highestOrderId;
+
     public UserStream(MarketCatalog catalog, String quoteAsset, EpochClock clock) {
         this.catalog = catalog;
         this.quoteAsset = quoteAsset;
@@ -199,10 +201,21 @@ public final class UserStream {
         if (order.triggerPriceTicks() != 0 && (isClosed || isNew)) {
             publish("ALGO_UPDATE", order.updateTimeMs(), "o", renameFields(OrderFormat.formatAlgoOrder(order, market)));
         }
-        publishFills(order, market, Objects.requireNonNullElse(fillsByOrder.remove(order.orderId()), List.of()));
+        List<Fill> fills = Objects.requireNonNullElse(fillsByOrder.remove(order.orderId()), List.of());
+        // Clients attach a trade only to an order that they know. An order that closes on entry has no event of its
+        // placement.
+        boolean tradedOnEntry = (isNew || (isClosed && order.orderId() > highestOrderId))
+                && !fills.isEmpty()
+                && fills.getFirst().kind() == FillKind.TAKER
+                && fills.stream().mapToLong(Fill::lots).sum() == order.filledLots();
+        highestOrderId = Math.max(highestOrderId, order.orderId());
+        if (tradedOnEntry) {
+            publishOrder(order.withExecution(OrderStatus.OPEN, 0, 0), "NEW", null);
+        }
+        publishFills(order, market, fills);
         if (order.status() == OrderStatus.CANCELLED) {
             publishOrder(order, OrderFormat.formatStatus(order), null);
-        } else if (order.reason() != OrderReason.TRADED) {
+        } else if (order.reason() != OrderReason.TRADED && !tradedOnEntry) {
             publishOrder(order, isNew ? "NEW" : "AMENDMENT", null);
         }
         if (isClosed) {

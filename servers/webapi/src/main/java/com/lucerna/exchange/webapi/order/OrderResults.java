@@ -45,11 +45,27 @@ public final class OrderResults {
                 .exceptionally(_ -> Optional.empty());
     }
 
-    /** Returns a list with each item's reply or error. */
+    /**
+     * Returns a list with each item's reply or error. Clients take an item's error for a rejection, so the whole call fails if
+     * an item's outcome is unknown, with that list in its message.
+     */
     static CompletableFuture<JsonNode> collectBatch(Stream<CompletableFuture<JsonNode>> items) {
         return Futures.collectAll(items.map(item -> item.exceptionally(
                                 failure -> ApiException.fromFailure(failure).toJson()))
                         .toList())
-                .thenApply(replies -> Json.createArray(replies.stream()));
+                .thenApply(replies -> {
+                    JsonNode list = Json.createArray(replies.stream());
+                    if (replies.stream().anyMatch(OrderResults::isOutcomeUnknown)) {
+                        throw new ApiException(
+                                ApiException.OUTCOME_UNKNOWN,
+                                "The outcome of some items is unknown; retry those. The items: " + list);
+                    }
+                    return list;
+                });
+    }
+
+    private static boolean isOutcomeUnknown(JsonNode item) {
+        int code = item.path("code").asInt(0);
+        return code == ApiException.OUTCOME_UNKNOWN || code == ApiException.UNKNOWN;
     }
 }

@@ -50,6 +50,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -98,6 +99,16 @@ final class ScriptedShard implements LinkListener {
     void publishEvents() {
         sequence++;
         linksByFeed.keySet().forEach(this::sendEvent);
+    }
+
+    /** Sends the event that {@code encoder} writes for the account's next sequence number. */
+    void publishAccountEvent(BiFunction<MessageWriter, Long, MessageEncoderFlyweight> encoder) {
+        var eventWriter = new MessageWriter();
+        int length = MessageWriter.getMessageLength(encoder.apply(eventWriter, ++sequence));
+        eventWriter.getBuffer().checkLimit(length);
+        Link link = linksByFeed.get(FeedKind.ACCOUNT);
+        link.send(eventWriter.getBuffer(), 0, length);
+        link.flush();
     }
 
     void rejectSubscription(FeedKind feed) {

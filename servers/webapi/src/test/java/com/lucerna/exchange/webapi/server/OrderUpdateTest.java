@@ -1,0 +1,107 @@
+package com.lucerna.exchange.webapi.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lucerna.exchange.protocol.sbe.FillEventEncoder;
+import com.lucerna.exchange.protocol.sbe.FillKind;
+import com.lucerna.exchange.protocol.sbe.OrderEventEncoder;
+import com.lucerna.exchange.protocol.sbe.OrderReason;
+import com.lucerna.exchange.protocol.sbe.OrderStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code ORDER_TRADE_UPDATE} events of an order of 2 lots. CCXT attaches a trade only to an order that it knows. */
+class OrderUpdateTest {
+    @AutoClose
+    private final WebFixture fixture = new WebFixture();
+
+    private TestConnection socket;
+
+    @BeforeEach
+    void openUserStream() throws Exception {
+        fixture.connectTrader();
+        socket = fixture.connect().upgrade("/ws/" + WebFixture.KEY.computeListenKey(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, FILLED, TRADED, NEW NEW 0;TRADE FILLED 2",
+        "1, OPEN, PLACED, NEW NEW 0;TRADE PARTIALLY_FILLED 1",
+        "1, CANCELLED, UNFILLED_REMAINDER, NEW NEW 0;TRADE PARTIALLY_FILLED 1;EXPIRED EXPIRED 1"
+    })
+    void announcesAnOrderBeforeTheFillsOfItsEntry(long lots, OrderStatus status, OrderReason reason, String expected)
+            throws IOException {
+        publishFill(FillKind.TAKER, lots);
+        publishOrder(status, reason, lots);
+
+        assertThat(readUpdates()).containsExactly(expected.split(";", -1));
+    }
+
+    @Test
+    void announcesAnOrderOnceIfAnAmendFillsIt() throws IOException {
+        publishOrder(OrderStatus.OPEN, OrderReason.PLACED, 0);
+        publishFill(FillKind.TAKER, 2);
+        publishOrder(OrderStatus.FILLED, OrderReason.TRADED, 2);
+
+        assertThat(readUpdates()).containsExactly("NEW NEW 0", "TRADE FILLED 2");
+    }
+
+    @Test
+    void doesNotAnnounceAnOrderThatRestedBeforeTheStream() throws IOException {
+        publishFill(FillKind.MAKER, 2);
+        publishOrder(OrderStatus.FILLED, OrderReason.TRADED, 2);
+
+        assertThat(readUpdates()).containsExactly("TRADE FILLED 2");
+    }
+
+    private void publishFill(FillKind kind, long lots) {
+        fixture.runOnShard(
+                () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new FillEventEncoder())
+                        .sequence(sequence)
+                        .marketId(1)
+                        .orderId(1)
+                        .kind(kind)
+                        .priceTicks(5)
+                        .lots(lots)));
+    }
+
+    private void publishOrder(OrderStatus status, OrderReason reason, long filledLots) {
+        fixture.runOnShard(
+                () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new OrderEventEncoder())
+                        .sequence(sequence)
+                        .marketId(1)
+                        .orderId(1)
+                        .status(status)
+                        .reason(reason)
+                        .priceTicks(5)
+                        .quantityLots(2)
+                        .filledLots(filledLots)
+                        .clientOrderId("a")));
+    }
+
+    /** Returns the execution type, status and filled quantity of each update up to a deposit, which this publishes. */
+    private List<String> readUpdates() throws IOException {
+        fixture.runOnShard(fixture.shard::publishEvents);
+        List<String> updates = new ArrayList<>();
+        for (JsonNode event = socket.readMessage();
+                !event.at("/a/m").asString("").equals("DEPOSIT");
+                event = socket.readMessage()) {
+            JsonNode order = event.get("o");
+            if (order != null) {
+                updates.add(String.join(
+                        " ",
+                        order.get("x").asString(),
+                        order.get("X").asString(),
+                        order.get("z").asString()));
+            }
+        }
+        return updates;
+    }
+}
