@@ -14,7 +14,6 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
