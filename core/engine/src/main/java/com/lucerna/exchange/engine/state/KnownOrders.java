@@ -19,6 +19,9 @@ public final class KnownOrders {
     private static final int MAX_RECORD_COUNT = EngineLimits.MAX_KNOWN_ORDERS + 2;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
     private static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
+/** Outlasts the 5 s in which an attempt's signature is valid and the 5 s in which it can then execute. */
+private static final long EXCESS_REJECTION_RETENTION_MS = 60_000;
+
     private static final int BASE_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
 
     /** Less than the length of a placement, so that batches of any size forget orders faster than they add them. */
@@ -43,6 +46,8 @@ public final class KnownOrders {
 
     /** The closed orders of the web API, whose clients have no sequence numbers and may retry much later. */
     private final ClosedOrderQueue closedWebOrders;
+/** The rejections beyond their accounts' limits. Only the request rate bounds them, like {@link #closedOrders}. */
+private final ClosedOrderQueue excessRejections;
 
     /** For each account id, the int32 counts of its orders and of its rejections in {@link #closedWebOrders}. */
     private final Region webOrderCounts;
@@ -60,7 +65,8 @@ public final class KnownOrders {
         hashSeed = store.getHashSeed();
         closedOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_ORDER_RETENTION_MS);
         closedWebOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_WEB_ORDER_RETENTION_MS);
-        webOrderCounts = store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, false));
+        excessRejections = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, EXCESS_REJECTION_RETENTION_MS);
+webOrderCounts = store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, false));
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -91,10 +97,11 @@ public final class KnownOrders {
         return ResultCode.OK;
     }
 
-    /** Keeps the rejection of a web order for as long as a closed one. */
-    public void retainRejection(int accountId, int marketId, long id, long termsHash, ResultCode code) {
+    /** Keeps the rejection of a web order for as long as a closed one, or for less beyond the account's limit. */
+public void retainRejection(int accountId, int maxOpenOrders, int marketId, long id, long termsHash, ResultCode code) {
+boolean isExcess = isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);
         long order = table.allocateRecord();
-        OrderRecord.ATTRIBUTES.set(order, OrderRecord.HAS_CLIENT_ORDER_ID | OrderRecord.FROM_WEB_API);
+        OrderRecord.ATTRIBUTES.set(order, OrderRecord.HAS_CLIENT_ORDER_ID | (isExcess ? OrderRecord.EXCESS_REJECTION : OrderRecord.FROM_WEB_API));
         OrderRecord.MARKET_ID.set(order, marketId);
         OrderRecord.ACCOUNT_ID.set(order, accountId);
         ClientOrderIds.copyId(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
@@ -152,7 +159,9 @@ public final class KnownOrders {
         if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
             closedWebOrders.appendOrder(order);
             addWebOrderCount(order, 1);
-        } else {
+} else if (OrderRecord.hasAttribute(order, OrderRecord.EXCESS_REJECTION)) {
+excessRejections.appendOrder(order);
+} else {
             closedOrders.appendOrder(order);
         }
     }
@@ -168,10 +177,7 @@ public final class KnownOrders {
                 getCountOffset(accountId, false), maxOpenOrders, closedWebOrders.getOrderCount() - rejectionCount);
     }
 
-    /** Returns whether the account has so many rejections that no further one is kept. */
-    public boolean isFullOfRejections(int accountId, int maxOpenOrders) {
-        return isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);
-    }
+    
 
     private boolean isAtWebLimit(long countOffset, int maxOpenOrders, int totalCount) {
         int recordCount = UnsafeApi.getInt(webOrderCounts.getAddress() + countOffset);
@@ -186,7 +192,7 @@ public final class KnownOrders {
 
     /** Returns the FIFOs in the order of a snapshot. */
     public List<ClosedList> describeClosedLists() {
-        return List.of(closedOrders.describeList(), closedWebOrders.describeList());
+        return List.of(closedOrders.describeList(), closedWebOrders.describeList(), excessRejections.describeList());
     }
 
     /** Forgets one slice of each FIFO's orders whose retention has ended. */
@@ -195,6 +201,7 @@ public final class KnownOrders {
                 + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
         forgetDueOrders(closedOrders, maxCount);
         forgetDueOrders(closedWebOrders, maxCount);
+forgetDueOrders(excessRejections, maxCount);
     }
 
     private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {
@@ -209,6 +216,9 @@ public final class KnownOrders {
 
     /** Prepares a return to rules version 3, which keeps no rejections. */
     void forgetRejections() {
+while (excessRejections.getOrderCount() > 0) {
+forgetOldestOrder(excessRejections);
+}
         // A frozen state follows the links that this changes.
         for (int distance = 0; distance < closedWebOrders.getOrderCount(); distance++) {
             table.prepareWrite(closedWebOrders.getOrder(distance));

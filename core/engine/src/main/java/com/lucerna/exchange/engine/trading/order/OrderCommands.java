@@ -137,8 +137,8 @@ public final class OrderCommands {
         code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
         if (code != ResultCode.OK
                 && !knownOrders.isFull()
-                && !knownOrders.isFullOfRejections(accountId, getMaxOpenOrders(accounts.getAccount(accountId)))) {
-            knownOrders.retainRejection(accountId, market.id, clientOrderId, termsHash, code);
+                ) {
+knownOrders.retainRejection(accountId, getMaxOpenOrders(accounts.getAccount(accountId)), market.id, clientOrderId, termsHash, code);
         }
         return code;
     }
