@@ -136,7 +136,8 @@ final class GlobalLimitsTest {
                     .isEqualTo(ResultCode.OK);
         }
         assertThat(sendCommand(encodeBid(5))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
-        assertThat(executor.getEngine().getRestingOrderCount()).isEqualTo(MAX_PRICE_LEVELS / 2 + 16);
+        // This account, and each of the 168 that began after the shared levels were used, has 16.
+        assertThat(executor.getEngine().getRestingOrderCount()).isEqualTo(MAX_PRICE_LEVELS / 2 + 169 * 16);
     }
 
     private void placeBids(int accountId, int minTicks, int maxTicks) {
