@@ -24,6 +24,9 @@ and can split both sides over any number of accounts, so the limit must follow t
 takes the gap's gains from all honest winners, which harms more accounts by more money than the bug. If the limit follows the total deficit instead,
 honest winners pay their share of A's deficit, and the pair keeps that share.
 
+Deleveraging at the bankruptcy price, as rules version 2 does without a fund, is such a rule for the shorts at the head of the queue. It would pass the
+expected failure, whose B is the only short. With other shorts, the owner gives B a low leverage, so that it ranks last and they pay.
+
 The only other way is that gN > E never happens. That needs full collateral for a long, and no amount suffices for a short. Or it needs a mark that
 follows the index no faster than liquidations, and then anyone can trade against a mark whose next move is known.
 

@@ -27,6 +27,16 @@ batch's match steps can already have. Without one, a million voided orders are a
 ([bounded work](../bounded-work.md), [trading rules](../trading-rules.md)), accounts together can void 2^28, and a batch that exhausts the heap
 stops every operator at every replay. So such an order is cancelled with `MATCH_LIMIT`. Each attempt removes another 33,000.
 
+No rule keeps all of these: a batch has a bounded output, each removal has its own book event, the feed is never crossed, and an order's result in its
+own batch says whether it rests. Each way out breaks programs that follow the manual:
+
+| Option | What breaks |
+| --- | --- |
+| Rest across the voided orders | The feed's book is crossed until they are removed |
+| One event that clears a range of the book | Subscribers of an earlier release skip it, and keep the orders for good |
+| Hold the order until they are removed | It is open but in no book, and takes liquidity batches after its result |
+| A budget of 131,072, for one default account | Only the number changes: two accounts exceed it |
+
 ## Cost
 
 A book read waits until the market's voided orders are removed, and is refused with `OVERLOADED` after 5 s.

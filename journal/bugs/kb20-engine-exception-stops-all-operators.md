@@ -8,6 +8,14 @@ It follows from the design, and has a runbook. No input that causes it is known.
 
 **Cause.** All operators execute the same committed entry, and a partly executed batch cannot be undone. They have no way to agree on skipping it.
 
-No fix has been tried yet.
+**Search.** `ExtremeValueFuzzTest` runs valid inputs that are at the limits together: units up to 2^53, prices that jump between 1 and the highest,
+deposits up to the balance limit, margins of 0.1% and 100%, the largest fees, funding and clock offsets, settlements and relistings. The reference engine throws
+on any overflow, and every restore audits the state. 3,000 seeds of 400 moves found no exception, no failed audit and no difference. `EngineFuzzTest` and
+`DifferentialTest` cover malformed inputs. Running out of memory was the one known way, and [kb21](kb21-state-exceeds-memory.md) now refuses that growth.
+
+**Why the entry is not skipped.** An operator could restore its snapshot and replay without the entry. But it cannot know that the exception is the same on
+the others: an `OutOfMemoryError` or a fault of its own machine is not. If a majority has executed the entry and released its results, skipping it loses
+acknowledged orders. Skipping is safe only after a majority has committed that none released it, which is a new consensus step on operators that have no
+usable state. It was not built for a failure with no known trigger. A stop loses nothing, so the operators stop.
 
 **Test.** `FatalInputTest.tradingResumesAfterAnExceptionInTheEngine`, an expected failure. It injects the exception.
