@@ -80,6 +80,9 @@
     <field name="connectionId" id="2" type="int32"/>
     <field name="timeMs" id="3" type="int64"/>
   </sbe:message>
+  <!-- Logged by the leader, before the gateways' inputs, in each batch that it appends while its state is near the
+       limit of its memory. -->
+  <sbe:message name="MemoryPressureInput" id="109" sinceVersion="3"/>
   <!-- connectionNumber is the highest that the session has seen. -->
   <sbe:message name="LoginOutput" id="120">
     <field name="loginId" id="1" type="int64"/>

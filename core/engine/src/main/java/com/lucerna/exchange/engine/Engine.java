@@ -80,6 +80,9 @@ public interface Engine extends AutoCloseable {
     /** Returns the bytes of live records and index entries, without unused capacity. */
     long getStateBytes();
 
+    /** Returns the memory that the live records and index entries occupy, with the unused parts of their pages. */
+    long getMemoryBytes();
+
     /** Returns the number of orders that rest in all books. */
     long getRestingOrderCount();
 

@@ -164,6 +164,7 @@ final class OperatorReporter {
         if (!replica.getControlEntries().isRetired()) {
             recoveryAlarms.addAlarms(alarms);
             consensus.stateMonitor.addAlarms(alarms);
+            consensus.sequencer.getStateMemory().addAlarms(alarms);
             consensus.witnesses.addAlarms(alarms, clock.nanoTime());
         }
         int rulesVersion = replica.getSubmittedState().getRulesVersion();

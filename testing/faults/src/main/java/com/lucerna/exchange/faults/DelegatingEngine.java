@@ -78,6 +78,11 @@ public abstract class DelegatingEngine implements Engine {
     }
 
     @Override
+    public long getMemoryBytes() {
+        return delegate.getMemoryBytes();
+    }
+
+    @Override
     public long getRestingOrderCount() {
         return delegate.getRestingOrderCount();
     }

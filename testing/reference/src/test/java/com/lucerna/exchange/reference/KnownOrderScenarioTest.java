@@ -100,34 +100,34 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
         assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
 
         serveFor(59_500);
-assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
-serveFor(500);
-assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        serveFor(500);
+        assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeFillOrKill(10)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.OK);
     }
 
     @Test
-@ExpectedFailure(bug = "clients-05-rejection-limit", message = "the delayed attempt")
-void attemptThatIsDelayedForOverAMinuteGetsARejectionThatWasBeyondTheLimit() {
-reachRejectionLimit();
-assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
-assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
-serveFor(60_000);
+    @ExpectedFailure(bug = "clients-05-rejection-limit", message = "the delayed attempt")
+    void attemptThatIsDelayedForOverAMinuteGetsARejectionThatWasBeyondTheLimit() {
+        reachRejectionLimit();
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
+        serveFor(60_000);
 
-assertThat(placeFillOrKill(11)).as("the delayed attempt").isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
-}
+        assertThat(placeFillOrKill(11)).as("the delayed attempt").isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+    }
 
-@Test
-void returnToRulesVersion3ForgetsRejectionsBeyondTheLimit() {
-reachRejectionLimit();
-assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
-assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
-executor.setRulesVersion(3);
-assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.OK);
-}
+    @Test
+    void returnToRulesVersion3ForgetsRejectionsBeyondTheLimit() {
+        reachRejectionLimit();
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
+        executor.setRulesVersion(3);
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.OK);
+    }
 
-@Test
+    @Test
     void delayedAttemptGetsARejectionThatWasBeyondTheLimit() {
         reachRejectionLimit();
         assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);

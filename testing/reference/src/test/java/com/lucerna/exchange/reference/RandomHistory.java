@@ -254,7 +254,9 @@ final class RandomHistory {
             return encodeLogin(client);
         } else if (choice < 54 && clockDraws.drawChance(0.5)) {
             return clockDraws.drawChance(0.5)
-                    ? Inputs.encodeOutage(clockDraws.distortInt(clockDraws.pickOne(0, 700, 6_000)))
+                    ? clockDraws.pickOne(
+                            Inputs.encodeMemoryPressure(),
+                            Inputs.encodeOutage(clockDraws.distortInt(clockDraws.pickOne(0, 700, 6_000))))
                     : Inputs.encodeTimedDisconnect(
                             client.sessionId,
                             client.connectionId,

@@ -115,6 +115,11 @@ final class TradingEngine implements Engine {
     }
 
     @Override
+    public long getMemoryBytes() {
+        return state.getMemoryBytes();
+    }
+
+    @Override
     public long getRestingOrderCount() {
         return state.markets.countRestingOrders();
     }

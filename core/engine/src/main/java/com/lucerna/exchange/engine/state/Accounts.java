@@ -189,6 +189,10 @@ public final class Accounts {
         }
     }
 
+    long getDirectoryBytes() {
+        return accountCount * DIRECTORY_BYTES;
+    }
+
     long getLiveBytes() {
         return (long) accountCount * AccountRecord.LAYOUT.getRecordBytes()
                 + positions.getLiveBytes()

@@ -36,6 +36,9 @@ public final class ExchangeState {
     public final Timers timers = new Timers(accounts.positions, sessions.table, treeNodes);
     public final UnconfirmedStep unconfirmedStep = new UnconfirmedStep(this, treeNodes);
 
+    /** Whether the present batch has had a {@code MemoryPressureInput}. No snapshot needs it. */
+    public boolean hasMemoryPressure;
+
     private int rulesVersion;
 
     public ExchangeState(int rulesVersion) {
@@ -113,6 +116,14 @@ public final class ExchangeState {
 
     public void requestRiskScan() {
         GlobalRecord.IS_SCAN_REQUESTED.set(global, 1);
+    }
+
+    /** Returns {@link #getLiveBytes} plus the unused parts of the level pages, result blocks and position directories that are in use. */
+    public long getMemoryBytes() {
+        return getLiveBytes()
+                + markets.getUnusedLevelBytes()
+                + sessions.results.getUnusedSlotBytes()
+                + accounts.getDirectoryBytes();
     }
 
     /** Returns the bytes of live records and index entries. Free records and empty buckets do not count. */

@@ -19,8 +19,8 @@ public final class KnownOrders {
     private static final int MAX_RECORD_COUNT = EngineLimits.MAX_KNOWN_ORDERS + 2;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
     private static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
-/** Outlasts the 5 s in which an attempt's signature is valid and the 5 s in which it can then execute. */
-private static final long EXCESS_REJECTION_RETENTION_MS = 60_000;
+    /** Outlasts the 5 s in which an attempt's signature is valid and the 5 s in which it can then execute. */
+    private static final long EXCESS_REJECTION_RETENTION_MS = 60_000;
 
     private static final int BASE_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
 
@@ -46,8 +46,8 @@ private static final long EXCESS_REJECTION_RETENTION_MS = 60_000;
 
     /** The closed orders of the web API, whose clients have no sequence numbers and may retry much later. */
     private final ClosedOrderQueue closedWebOrders;
-/** The rejections beyond their accounts' limits. Only the request rate bounds them, like {@link #closedOrders}. */
-private final ClosedOrderQueue excessRejections;
+    /** The rejections beyond their accounts' limits. Only the request rate bounds them, like {@link #closedOrders}. */
+    private final ClosedOrderQueue excessRejections;
 
     /** For each account id, the int32 counts of its orders and of its rejections in {@link #closedWebOrders}. */
     private final Region webOrderCounts;
@@ -66,7 +66,7 @@ private final ClosedOrderQueue excessRejections;
         closedOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_ORDER_RETENTION_MS);
         closedWebOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_WEB_ORDER_RETENTION_MS);
         excessRejections = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, EXCESS_REJECTION_RETENTION_MS);
-webOrderCounts = store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, false));
+        webOrderCounts = store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, false));
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -98,10 +98,13 @@ webOrderCounts = store.createRegion("closed web order counts", getCountOffset(En
     }
 
     /** Keeps the rejection of a web order for as long as a closed one, or for less beyond the account's limit. */
-public void retainRejection(int accountId, int maxOpenOrders, int marketId, long id, long termsHash, ResultCode code) {
-boolean isExcess = isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);
+    public void retainRejection(
+            int accountId, int maxOpenOrders, int marketId, long id, long termsHash, ResultCode code) {
+        boolean isExcess = isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);
         long order = table.allocateRecord();
-        OrderRecord.ATTRIBUTES.set(order, OrderRecord.HAS_CLIENT_ORDER_ID | (isExcess ? OrderRecord.EXCESS_REJECTION : OrderRecord.FROM_WEB_API));
+        OrderRecord.ATTRIBUTES.set(
+                order,
+                OrderRecord.HAS_CLIENT_ORDER_ID | (isExcess ? OrderRecord.EXCESS_REJECTION : OrderRecord.FROM_WEB_API));
         OrderRecord.MARKET_ID.set(order, marketId);
         OrderRecord.ACCOUNT_ID.set(order, accountId);
         ClientOrderIds.copyId(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
@@ -159,9 +162,9 @@ boolean isExcess = isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, 
         if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
             closedWebOrders.appendOrder(order);
             addWebOrderCount(order, 1);
-} else if (OrderRecord.hasAttribute(order, OrderRecord.EXCESS_REJECTION)) {
-excessRejections.appendOrder(order);
-} else {
+        } else if (OrderRecord.hasAttribute(order, OrderRecord.EXCESS_REJECTION)) {
+            excessRejections.appendOrder(order);
+        } else {
             closedOrders.appendOrder(order);
         }
     }
@@ -176,8 +179,6 @@ excessRejections.appendOrder(order);
         return isAtWebLimit(
                 getCountOffset(accountId, false), maxOpenOrders, closedWebOrders.getOrderCount() - rejectionCount);
     }
-
-    
 
     private boolean isAtWebLimit(long countOffset, int maxOpenOrders, int totalCount) {
         int recordCount = UnsafeApi.getInt(webOrderCounts.getAddress() + countOffset);
@@ -201,7 +202,7 @@ excessRejections.appendOrder(order);
                 + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
         forgetDueOrders(closedOrders, maxCount);
         forgetDueOrders(closedWebOrders, maxCount);
-forgetDueOrders(excessRejections, maxCount);
+        forgetDueOrders(excessRejections, maxCount);
     }
 
     private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {
@@ -216,9 +217,9 @@ forgetDueOrders(excessRejections, maxCount);
 
     /** Prepares a return to rules version 3, which keeps no rejections. */
     void forgetRejections() {
-while (excessRejections.getOrderCount() > 0) {
-forgetOldestOrder(excessRejections);
-}
+        while (excessRejections.getOrderCount() > 0) {
+            forgetOldestOrder(excessRejections);
+        }
         // A frozen state follows the links that this changes.
         for (int distance = 0; distance < closedWebOrders.getOrderCount(); distance++) {
             table.prepareWrite(closedWebOrders.getOrder(distance));

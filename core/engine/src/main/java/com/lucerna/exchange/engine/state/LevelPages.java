@@ -156,6 +156,10 @@ final class LevelPages {
         levelCount += delta;
     }
 
+    long getUnusedLevelBytes() {
+        return (((long) pages.getRecordCount() << SLOT_BITS) - levelCount) * LEVEL_BYTES;
+    }
+
     long getLiveBytes() {
         return pages.getLiveBytes() + pageByKey.getLiveBytes() + levelCount * LEVEL_BYTES;
     }

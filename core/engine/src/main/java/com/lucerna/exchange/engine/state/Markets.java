@@ -260,6 +260,10 @@ public final class Markets {
                 .toArray(Market[]::new);
     }
 
+    long getUnusedLevelBytes() {
+        return levelPages.getUnusedLevelBytes();
+    }
+
     long getLiveBytes() {
         return table.getLiveBytes() + queueNodes.getLiveBytes() + levelPages.getLiveBytes();
     }

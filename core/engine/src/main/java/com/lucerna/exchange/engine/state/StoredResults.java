@@ -172,6 +172,10 @@ public final class StoredResults {
         }
     }
 
+    long getUnusedSlotBytes() {
+        return blocks.getLiveBytes() - getLiveBytes();
+    }
+
     long getLiveBytes() {
         return (long) resultCount * ResultRecord.SLOT_BYTES;
     }

@@ -35,6 +35,7 @@ import com.lucerna.exchange.protocol.sbe.ClockInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
+import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
@@ -129,6 +130,8 @@ public final class BatchExecutor {
         if (hasInputs) {
             executeInputs(list + MessageList.LENGTH_BYTES, list + length);
         }
+        // An order that was accepted earlier may still trigger.
+        state.hasMemoryPressure = false;
         remover.removeDueOrders(length);
         // Triggers have a budget of their own, and the next batch starts with a full one.
         stepBudget.resetBudget();
@@ -206,6 +209,7 @@ public final class BatchExecutor {
                         state,
                         previousServedTimeMs,
                         input.wrapDecoder(outage, message).durationMs());
+            case MemoryPressureInputDecoder.TEMPLATE_ID -> state.hasMemoryPressure = true;
             case DepositInputDecoder.TEMPLATE_ID -> ledger.creditDeposit(input.wrapDecoder(deposit, message));
             case ShardLostInputDecoder.TEMPLATE_ID -> {
                 connections.endSessionsOfShard(

@@ -128,6 +128,7 @@ public final class EngineAgent implements Agent {
         slot.hasPendingWork = engine.hasPendingWork();
         slot.nextDeadlineMs = engine.getNextDeadlineMs();
         slot.depositCursor = engine.getDepositCursor();
+        slot.memoryBytes = engine.getMemoryBytes();
         slot.epochSchedule = engine.getEpochSchedule();
     }
 

@@ -13,6 +13,7 @@ public final class EngineOutlook {
     private long executionNs;
     private long nextDeadlineMs = Engine.NO_DEADLINE;
     private long depositCursor;
+    private long memoryBytes;
     private @Nullable EpochSchedule epochSchedule;
 
     void copyFrom(Slot slot) {
@@ -22,6 +23,7 @@ public final class EngineOutlook {
         executionNs = slot.hasEffect ? slot.executionNs : executionNs;
         nextDeadlineMs = slot.nextDeadlineMs;
         depositCursor = slot.depositCursor;
+        memoryBytes = slot.memoryBytes;
         epochSchedule = slot.epochSchedule;
     }
 
@@ -44,6 +46,11 @@ public final class EngineOutlook {
 
     public long getNextDeadlineMs() {
         return nextDeadlineMs;
+    }
+
+    /** See {@link Engine#getMemoryBytes}. */
+    public long getMemoryBytes() {
+        return memoryBytes;
     }
 
     public long getDepositCursor() {

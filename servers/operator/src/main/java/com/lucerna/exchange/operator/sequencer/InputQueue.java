@@ -17,7 +17,7 @@ import org.agrona.collections.IntArrayQueue;
  */
 final class InputQueue {
     private static final int PREFIX_BYTES = LogEntry.HEADER_BYTES
-            + 2 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
+            + 3 * (MessageList.LENGTH_BYTES + Messages.HEADER_BYTES)
             + ClockInputEncoder.BLOCK_LENGTH
             + OutageInputEncoder.BLOCK_LENGTH;
 
@@ -65,7 +65,7 @@ final class InputQueue {
     /**
      * Appends the oldest inputs, or none if the queue is empty, as one batch. Returns false if the log is full.
      *
-     * @param clockInput a list that precedes them: at most a {@code ClockInput} and an {@code OutageInput}
+     * @param clockInput a list that precedes them: at most a {@code ClockInput}, an {@code OutageInput} and a {@code MemoryPressureInput}
      */
     boolean appendBatch(LogAppender appender, long timeMs, MessageListWriter clockInput) {
         int length = closedLengths.isEmpty() ? openLength : closedLengths.peekInt();

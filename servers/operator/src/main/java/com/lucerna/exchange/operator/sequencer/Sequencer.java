@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.ClockInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.LinkQueryDecoder;
+import com.lucerna.exchange.protocol.sbe.MemoryPressureInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
 import com.lucerna.exchange.transport.Link;
@@ -50,6 +51,7 @@ public final class Sequencer {
     private final EpochEnder epochEnder;
     private final RegistryFeed registry;
     private final ClusterLogSpace logSpace;
+    private final StateMemory memory;
     private final InputQueue inputs;
     private final ReadQueue reads;
 
@@ -58,6 +60,7 @@ public final class Sequencer {
     private final MessageListWriter clockInput = new MessageListWriter();
     private final ClockInputEncoder clockEncoder = new ClockInputEncoder();
     private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
+    private final MemoryPressureInputEncoder pressureEncoder = new MemoryPressureInputEncoder();
     private long outageMs;
     private long loggedOffsetMs;
     private boolean isAccepting;
@@ -83,6 +86,7 @@ public final class Sequencer {
         this.epochEnder = epochEnder;
         this.registry = registry;
         this.logSpace = logSpace;
+        memory = new StateMemory(() -> hasher.getOutlook().getMemoryBytes(), settings.maxStateBytes());
         inputs = new InputQueue(settings.maxBatchBytes());
         reads = new ReadQueue(settings.pipelineSlotCount());
     }
@@ -106,6 +110,10 @@ public final class Sequencer {
 
     private boolean canAppendBatches() {
         return appender.isActiveLeader() && appender.getProjectedState().getPhase() != HandoffPhase.SEALED;
+    }
+
+    public StateMemory getStateMemory() {
+        return memory;
     }
 
     public boolean isAccepting() {
@@ -182,6 +190,9 @@ public final class Sequencer {
         if (outageMs > 0 && state.getRulesVersion() >= RulesVersion.V4) {
             clockInput.end(clockInput.begin(outageEncoder).durationMs(Math.clamp(outageMs, 0, Integer.MAX_VALUE)));
         }
+        if (memory.hasPressure() && state.getRulesVersion() >= RulesVersion.V4) {
+            clockInput.end(clockInput.begin(pressureEncoder));
+        }
         if (!inputs.appendBatch(appender, timeMs, clockInput)) {
             return false;
         }
@@ -257,7 +268,7 @@ public final class Sequencer {
                 : 0;
     }
 
-    /** Returns what gateways may admit, from the backlog, the progress of verification and the space in the log. */
+    /** Returns what gateways may admit, from the backlog, the progress of verification, the space in the log and the state's memory. */
     public Admission getAdmission(long nowNs) {
         if (!isAccepting) {
             return Admission.ALL;
@@ -269,7 +280,9 @@ public final class Sequencer {
                 || space.isClosedToRequests()) {
             return Admission.NONE;
         }
-        return backlogBytes >= settings.maxUnverifiedBytes() / 4 || space.isClosedToNewOrders()
+        return backlogBytes >= settings.maxUnverifiedBytes() / 4
+                        || space.isClosedToNewOrders()
+                        || memory.isClosedToNewOrders()
                 ? Admission.RISK_REDUCING_ONLY
                 : Admission.ALL;
     }

@@ -19,6 +19,7 @@ import static com.lucerna.exchange.config.ConfigChecks.checkRange;
  * @param outvoteRetryMs how long an operator that diverged again on replay waits for a later snapshot
  * @param handoffTimeoutMs the time from SEAL to ABORT, beyond its lag at SEAL, if the new cluster does not report
  * @param handoffMaxLagMs the highest lag of the new cluster at which the old one logs SEAL
+ * @param maxStateBytes the memory of the engine's state at which new orders are refused; 0 derives it from the machine
  */
 public record OperatorSettings(
         int pipelineSlotCount,
@@ -34,18 +35,19 @@ public record OperatorSettings(
         int hashTieTimeoutMs,
         int outvoteRetryMs,
         int handoffTimeoutMs,
-        int handoffMaxLagMs) {
+        int handoffMaxLagMs,
+        long maxStateBytes) {
     /** Leaves time for a failover after an abort, within the gap of 1 s that an upgrade may cause. */
     public static final int MAX_HANDOFF_TIMEOUT_MS = 500;
 
     public static final OperatorSettings DEFAULT = new OperatorSettings(
             8192, 1 << 20, 256 << 20, 1 << 17, 32 << 10, 16 << 20, 64 << 20, 4 << 20, 64 << 20, 5000, 3000, 60_000, 250,
-            250);
+            250, 0);
 
     /** The default timeouts with small buffers, for many operators in one process. */
     public static final OperatorSettings SMALL = new OperatorSettings(
             256, 1 << 10, 128 << 10, 1 << 10, 4 << 10, 1 << 20, 4 << 20, 64 << 10, 32 << 10, 5000, 3000, 10_000, 250,
-            250);
+            250, 1L << 32);
 
     public OperatorSettings {
         checkPowerOfTwo("pipeline_slot_count", pipelineSlotCount, 64, 1 << 20);
@@ -62,6 +64,9 @@ public record OperatorSettings(
         checkRange("outvote_retry_ms", outvoteRetryMs, 1, 86_400_000);
         checkRange("handoff_timeout_ms", handoffTimeoutMs, 1, MAX_HANDOFF_TIMEOUT_MS);
         checkRange("handoff_max_lag_ms", handoffMaxLagMs, 20, 500);
+        if (maxStateBytes != 0) {
+            checkRange("max_state_bytes", maxStateBytes, 1 << 20, 1L << 50);
+        }
     }
 
     private static void checkPowerOfTwo(String name, int value, int minimum, int maximum) {

@@ -68,8 +68,8 @@ public final class LeaderFixture implements AutoCloseable {
     public boolean isRegistryUp = true;
     public @Nullable HandoffPlan announcement;
 
-    public final OperatorSpec spec = createSpec();
-    public final Pipeline pipeline = new Pipeline(spec.settings().pipelineSlotCount());
+    public final OperatorSpec spec;
+    public final Pipeline pipeline;
     public final List<Long> savedIndexes = new ArrayList<>();
     public final Replica replica;
     public final OutputVerifier verifier;
@@ -91,6 +91,12 @@ public final class LeaderFixture implements AutoCloseable {
 
     /** Returns once the first entry of the term, at index 1, is verified and the leader accepts inputs. */
     public LeaderFixture() {
+        this(OperatorSettings.DEFAULT);
+    }
+
+    public LeaderFixture(OperatorSettings settings) {
+        spec = createSpec(settings);
+        pipeline = new Pipeline(settings.pipelineSlotCount());
         RaftNode raft = createRaft();
         RaftLog log = createStub(
                 RaftLog.class,
@@ -164,6 +170,10 @@ public final class LeaderFixture implements AutoCloseable {
     }
 
     public static OperatorSpec createSpec() {
+        return createSpec(OperatorSettings.DEFAULT);
+    }
+
+    private static OperatorSpec createSpec(OperatorSettings settings) {
         String key = "00".repeat(32);
         var operator = new OperatorConfig("localhost", 1, 2, 3, 4, 5, key);
         return new OperatorSpec(
@@ -177,7 +187,7 @@ public final class LeaderFixture implements AutoCloseable {
                 new ClusterConfig(1, 1, 0, RulesVersion.CURRENT, 100, List.of(operator, operator, operator)),
                 null,
                 0,
-                OperatorSettings.DEFAULT);
+                settings);
     }
 
     /** Returns an implementation of the named methods. Any other method fails the test. */

@@ -71,7 +71,7 @@ class ShardLossTest {
         }
     }
 
-    private static boolean hasInput(LogEntry entry, int templateId) {
+    static boolean hasInput(LogEntry entry, int templateId) {
         for (int offset = entry.getPayloadOffset();
                 offset < entry.getLength();
                 offset = MessageList.getNextItemOffset(entry.getBuffer(), offset)) {

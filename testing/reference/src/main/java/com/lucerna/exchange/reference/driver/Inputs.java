@@ -5,6 +5,7 @@ import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputEncoder;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.LoginInputEncoder;
+import com.lucerna.exchange.protocol.sbe.MemoryPressureInputEncoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputEncoder;
 import com.lucerna.exchange.protocol.sbe.RequestsInputEncoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputEncoder;
@@ -63,6 +64,10 @@ public final class Inputs {
 
     public static EncodedMessage encodeOutage(int durationMs) {
         return EncodedMessage.encodeMessage(new OutageInputEncoder(), input -> input.durationMs(durationMs));
+    }
+
+    public static EncodedMessage encodeMemoryPressure() {
+        return EncodedMessage.encodeMessage(new MemoryPressureInputEncoder(), _ -> {});
     }
 
     public static EncodedMessage encodeDeposit(long depositNumber, int accountId, long amount) {

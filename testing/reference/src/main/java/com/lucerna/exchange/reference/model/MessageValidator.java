@@ -20,6 +20,7 @@ import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.MarketsQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OrdersQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
@@ -84,6 +85,7 @@ final class MessageValidator {
     private static int getBlockLength(MessageDecoderFlyweight decoder, int version) {
         if (decoder instanceof CancelMatchingOrderDecoder
                 || decoder instanceof OutageInputDecoder
+                || decoder instanceof MemoryPressureInputDecoder
                 || decoder instanceof TimedDisconnectInputDecoder
                 || decoder instanceof AmendMatchingOrderDecoder) {
             return version < 3 ? -1 : decoder.sbeBlockLength();

@@ -140,7 +140,7 @@ final class OrderEntry {
             long untriggeredCount = order.account.openOrders.values().stream()
                     .filter(other -> other.market.id == order.market.id && other.status == OrderStatus.UNTRIGGERED)
                     .count();
-            require(untriggeredCount < MAX_UNTRIGGERED_ORDERS, ResultCode.LIMIT_EXCEEDED);
+            require(untriggeredCount < MAX_UNTRIGGERED_ORDERS && hasMemory(order), ResultCode.LIMIT_EXCEEDED);
             require(order.account.computeEquity() > 0, ResultCode.INSUFFICIENT_MARGIN);
         }
     }
@@ -187,7 +187,9 @@ final class OrderEntry {
                     exposureLots <= 0 || capLots == 0 || state.computeOpenInterestLots(market) < capLots,
                     ResultCode.LIMIT_EXCEEDED);
         }
-        require(!order.canRest() || hasRoomForLevel(order, priceTicks), ResultCode.LIMIT_EXCEEDED);
+        require(
+                !order.canRest() || (hasRoomForLevel(order, priceTicks) && hasMemory(order)),
+                ResultCode.LIMIT_EXCEEDED);
         if (order.isPostOnly || market.mode == MarketMode.POST_ONLY) {
             require(
                     market.findReachedOrders(order.side, priceTicks)
@@ -210,6 +212,10 @@ final class OrderEntry {
         }
         return hasFewerLevelsThan(MAX_PRICE_LEVELS)
                 || order.market.computeLevels(order.side).containsKey(priceTicks);
+    }
+
+    private boolean hasMemory(Order order) {
+        return !state.hasMemoryPressure || order.isReduceOnly || order.account.openOrders.size() < 16;
     }
 
     private boolean hasFewerLevelsThan(int levelCount) {

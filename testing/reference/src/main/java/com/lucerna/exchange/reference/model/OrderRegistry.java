@@ -150,7 +150,10 @@ final class OrderRegistry {
 
     boolean isFull() {
         return state.hasRules(RulesVersion.V3)
-                && state.openOrders.size() + state.closedOrders.size() + state.closedWebOrders.size() + state.excessRejections.size()
+                && state.openOrders.size()
+                                + state.closedOrders.size()
+                                + state.closedWebOrders.size()
+                                + state.excessRejections.size()
                         >= MAX_KNOWN_ORDERS;
     }
 
@@ -174,19 +177,22 @@ final class OrderRegistry {
     }
 
     /** Keeps a rejected web order, which has no id, among the closed ones, or beyond their limit for a minute. */
-void retainRejection(Order order, ResultCode code) {
-if (!isFull()) {
-long excessCount = state.excessRejections.stream().filter(other -> other.account.id == order.account.id).count();
-boolean hasRoom = isBelowWebLimit(order.account, order.account.rejectionsByTerms.size() - excessCount, true);
-order.closeTimeMs = state.nowMs - state.outageMs;
-(hasRoom ? state.closedWebOrders : state.excessRejections).addLast(order);
+    void retainRejection(Order order, ResultCode code) {
+        if (!isFull()) {
+            long excessCount = state.excessRejections.stream()
+                    .filter(other -> other.account.id == order.account.id)
+                    .count();
+            boolean hasRoom =
+                    isBelowWebLimit(order.account, order.account.rejectionsByTerms.size() - excessCount, true);
+            order.closeTimeMs = state.nowMs - state.outageMs;
+            (hasRoom ? state.closedWebOrders : state.excessRejections).addLast(order);
             order.account.rejectionsByTerms.put(order.listTerms(), code);
         }
     }
 
     void forgetRejections() {
         state.closedWebOrders.removeIf(order -> order.id == 0);
-state.excessRejections.clear();
+        state.excessRejections.clear();
         state.accounts.values().forEach(account -> account.rejectionsByTerms.clear());
     }
 
@@ -210,7 +216,7 @@ state.excessRejections.clear();
     void forgetClosedOrders(int inputBytes) {
         forgetDueOrders(state.closedOrders, CLOSED_ORDER_RETENTION_MS, inputBytes);
         forgetDueOrders(state.closedWebOrders, CLOSED_WEB_ORDER_RETENTION_MS, inputBytes);
-forgetDueOrders(state.excessRejections, 60_000, inputBytes);
+        forgetDueOrders(state.excessRejections, 60_000, inputBytes);
     }
 
     private void forgetDueOrders(Deque<Order> orders, long retentionMs, int inputBytes) {

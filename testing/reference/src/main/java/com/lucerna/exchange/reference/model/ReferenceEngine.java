@@ -17,6 +17,7 @@ import com.lucerna.exchange.protocol.sbe.DepositInputDecoder;
 import com.lucerna.exchange.protocol.sbe.DisconnectInputDecoder;
 import com.lucerna.exchange.protocol.sbe.LoginInputDecoder;
 import com.lucerna.exchange.protocol.sbe.MassCancelDecoder;
+import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceConditionalOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.PlaceOrderDecoder;
 import com.lucerna.exchange.protocol.sbe.ReportPricesDecoder;
@@ -74,6 +75,7 @@ public final class ReferenceEngine implements BatchExecutor {
         pricing.applyScheduledFunding();
         timers.fireTimers();
         executeInputs(messages);
+        state.hasMemoryPressure = false;
         registry.removeLapsedOrders(inputs.length);
         state.resetStepBudgets();
         orderEntry.fireTriggers();
@@ -102,6 +104,7 @@ public final class ReferenceEngine implements BatchExecutor {
                 }
                 case ShardLostInputDecoder input ->
                     sessions.endSessions(session -> session.shardId == input.shardId(), SessionEndReason.GATEWAY_LOST);
+                case MemoryPressureInputDecoder _ -> state.hasMemoryPressure = true;
                 case DepositInputDecoder input -> ledger.creditDeposit(input);
                 case null, default -> {}
             }

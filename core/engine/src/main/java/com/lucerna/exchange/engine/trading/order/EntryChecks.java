@@ -51,8 +51,7 @@ public final class EntryChecks {
         if (code != ResultCode.OK) {
             return code;
         }
-        if ((markets.exceedsLevelLimit(market.getBook(side), request.priceTicks)
-                        || exceedsReservedOrders(request.accountId))
+        if ((markets.exceedsLevelLimit(market.getBook(side), request.priceTicks) || exceedsReservedOrders(request))
                 && OrderRecord.canRest(request.attributes)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
@@ -72,24 +71,32 @@ public final class EntryChecks {
     }
 
     /** The checks of a new order with a trigger, which holds no margin until it fires. */
-    ResultCode checkUntriggered(int accountId, long position) {
+    ResultCode checkUntriggered(OrderRequest request, long position) {
         if (!state.hasRules(RulesVersion.V3)) {
             return ResultCode.OK;
         }
-        if (PositionRecord.UNTRIGGERED_COUNT.get(position) >= EngineLimits.MAX_UNTRIGGERED_ORDERS) {
+        if (PositionRecord.UNTRIGGERED_COUNT.get(position) >= EngineLimits.MAX_UNTRIGGERED_ORDERS
+                || exceedsMemory(request)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
-        return margin.hasPositiveEquity(accounts.getAccount(accountId))
+        return margin.hasPositiveEquity(accounts.getAccount(request.accountId))
                 ? ResultCode.OK
                 : ResultCode.INSUFFICIENT_MARGIN;
     }
 
     /** It applies to existing levels too, or an account could keep open the levels that a smaller one opens for it. */
-    private boolean exceedsReservedOrders(int accountId) {
-        return markets.areSharedLevelsUsed()
-                && state.hasRules(RulesVersion.V4)
-                && AccountRecord.OPEN_ORDER_COUNT.get(accounts.getAccount(accountId))
-                        >= EngineLimits.RESERVED_OPEN_ORDERS;
+    private boolean exceedsReservedOrders(OrderRequest request) {
+        return (markets.areSharedLevelsUsed() && state.hasRules(RulesVersion.V4) && hasReservedOrders(request))
+                || exceedsMemory(request);
+    }
+
+    private boolean exceedsMemory(OrderRequest request) {
+        return state.hasMemoryPressure && !request.hasAttribute(OrderRecord.REDUCE_ONLY) && hasReservedOrders(request);
+    }
+
+    private boolean hasReservedOrders(OrderRequest request) {
+        return AccountRecord.OPEN_ORDER_COUNT.get(accounts.getAccount(request.accountId))
+                >= EngineLimits.RESERVED_OPEN_ORDERS;
     }
 
     /** From rules version 4 only an order that can trade counts. The matcher removes the others. */

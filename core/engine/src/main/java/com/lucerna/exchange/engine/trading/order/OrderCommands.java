@@ -135,10 +135,14 @@ public final class OrderCommands {
             return code;
         }
         code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
-        if (code != ResultCode.OK
-                && !knownOrders.isFull()
-                ) {
-knownOrders.retainRejection(accountId, getMaxOpenOrders(accounts.getAccount(accountId)), market.id, clientOrderId, termsHash, code);
+        if (code != ResultCode.OK && !knownOrders.isFull()) {
+            knownOrders.retainRejection(
+                    accountId,
+                    getMaxOpenOrders(accounts.getAccount(accountId)),
+                    market.id,
+                    clientOrderId,
+                    termsHash,
+                    code);
         }
         return code;
     }
@@ -325,7 +329,7 @@ knownOrders.retainRejection(accountId, getMaxOpenOrders(accounts.getAccount(acco
         int priceTicks = (attributes & OrderRecord.MARKET_ORDER) != 0 ? 0 : (int) WireFields.PRICE_TICKS.get(message);
         request.setTerms(accountId, attributes, priceTicks, (int) WireFields.QUANTITY_LOTS.get(message), 0);
         if (triggerKind != 0) {
-            ResultCode code = entryChecks.checkUntriggered(accountId, position);
+            ResultCode code = entryChecks.checkUntriggered(request, position);
             if (code != ResultCode.OK) {
                 return code;
             }
