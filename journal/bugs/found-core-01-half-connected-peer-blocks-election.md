@@ -2,14 +2,14 @@
 
 State: fixed.
 
-**Found by** an independent model tester, with four and with five operators.
+**Found by** an independent model tester, with three, four and five operators.
 
 **Symptom.** A former leader with uncommitted entries reaches only one operator, which restarts. The others are a connected majority, but every order
 gets `NO_MAJORITY` until the former leader stops.
 
 **Cause.** The restarted operator votes only for a log as long as the longest that its query found. It repeats the query every 2 s, but the former leader answers again.
 
-**Fix.** The operator notes who campaigns. If a peer that reaches its floor has campaigned for a second without a result, while the floor denied another
+**Fix.** The operator notes who campaigns. If a peer that reaches its floor has campaigned for a second without a result, or is still in its own recovery, while the floor denied another
 candidate, the repeated query ignores that peer. It then ends only with the answers of all gateways, as if the peer had failed.
 
 | Option | Verdict |
@@ -19,4 +19,6 @@ candidate, the repeated query ignores that peer. It then ends only with the answ
 
 **Cost.** The outage still lasts 2 s. It lasts as before while a gateway is missing too.
 
-**Test.** `RecoveryTest.floorOfAHalfConnectedPeerBlocksAMajorityOnlyWithoutWitnesses`.
+The first version counted only campaigns. With three operators the peer lacks the evidence to end its recovery, and never campaigns.
+
+**Tests.** `RecoveryTest.floorOfAHalfConnectedPeerBlocksAMajorityOnlyWithoutWitnesses`, `floorOfAPeerThatCannotEndItsRecoveryDoesNotBlockAMajority`.

@@ -50,12 +50,12 @@ final class Recovery {
     private LogPosition highestAnswer = LogPosition.ZERO;
     private LogPosition peerFloor = LogPosition.ZERO;
 
-    /** The peers that reach the floor and have campaigned since the first half of the wait for a leader. */
-    private int floorCandidateMask;
+    /** The peers that campaigned early in the wait for a leader, or still recovered late in it, and so cannot win. */
+    private int unelectablePeerMask;
 
     private boolean hasFloorDeniedCandidate;
 
-    /** The peers that the repeated query treats as failed, because they campaign and reach no majority. */
+    /** The peers that the repeated query treats as failed if they report the floor again. */
     private int ignoredPeerMask;
 
     Recovery(NodeState state, Outbox outbox, EpochClock epochClock, RandomGenerator random) {
@@ -80,10 +80,13 @@ final class Recovery {
     void recordPreVoteRequest(int candidateId, LogPosition candidateLast) {
         if (!candidateLast.isAtLeast(peerFloor)) {
             hasFloorDeniedCandidate = true;
-        } else if (deadlineNs - state.getNowNs()
-                > state.config.recoveryTimeout().toNanos() / 2) {
-            floorCandidateMask |= 1 << candidateId;
+        } else if (!isLateInWait()) {
+            unelectablePeerMask |= 1 << candidateId;
         }
+    }
+
+    private boolean isLateInWait() {
+        return deadlineNs - state.getNowNs() <= state.config.recoveryTimeout().toNanos() / 2;
     }
 
     /** Returns {@link MissingEvidence#NONE} unless a majority has waited for longer than servers take to reconnect. */
@@ -139,7 +142,7 @@ final class Recovery {
                 if (state.getLastPosition().isAtLeast(peerFloor)) {
                     enterRecoveredPhase();
                 } else {
-                    ignoredPeerMask = hasFloorDeniedCandidate ? floorCandidateMask : 0;
+                    ignoredPeerMask = hasFloorDeniedCandidate ? unelectablePeerMask : 0;
                     startProbeRound();
                 }
             }
@@ -169,6 +172,7 @@ final class Recovery {
 
     void onRequest(int peerId, long term, long requestNonce) {
         state.recordPeerFailure(peerId);
+        unelectablePeerMask |= isLateInWait() ? 1 << peerId : 0;
         // The query's term would abort an election that the other nodes can finish without this peer.
         boolean isDeclined = state.hasLeaderWithMajorityExcluding(peerId) || state.isLeaderExpected();
         if (!isDeclined) {
@@ -187,7 +191,7 @@ final class Recovery {
             missingEvidence = MissingEvidence.NONE;
             startProbeRound();
             isRoundDeclined = true;
-        } else if (isPeerIntact && (ignoredPeerMask & (1 << peerId)) == 0) {
+        } else if (isPeerIntact && ((ignoredPeerMask & (1 << peerId)) == 0 || !last.isAtLeast(peerFloor))) {
             answeredMask |= 1 << peerId;
             highestAnswer = highestAnswer.max(last);
             advancePhase();
@@ -275,7 +279,7 @@ final class Recovery {
 
     private void enterRecoveredPhase() {
         phase = RecoveryState.RECOVERED;
-        floorCandidateMask = 0;
+        unelectablePeerMask = 0;
         hasFloorDeniedCandidate = false;
         missingEvidence = MissingEvidence.NONE;
         deadlineNs = state.getNowNs() + state.config.recoveryTimeout().toNanos();

@@ -3,6 +3,7 @@ package com.lucerna.exchange.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -351,6 +352,24 @@ class RecoveryTest {
         split.heal();
         split.waitUntil(() -> split.findLeader() >= 0);
         split.commitEntries(10);
+    }
+
+    @Test
+    void floorOfAPeerThatCannotEndItsRecoveryDoesNotBlockAMajority() {
+        cluster.isolate(leaderId);
+        cluster.propose(leaderId);
+        cluster.run(2);
+        List.of(leaderId, followerId, laggingId).forEach(cluster::crash);
+        cluster.isBlocked[leaderId][followerId] = false;
+        cluster.isBlocked[followerId][leaderId] = false;
+        cluster.witnessCutMask = 1 << leaderId;
+
+        List.of(leaderId, followerId, laggingId).forEach(cluster::start);
+        cluster.run(1000);
+        assertThat(cluster.getRaft(leaderId).isRecovered()).isFalse();
+        cluster.run(2000);
+
+        assertThat(cluster.findLeader()).isIn(followerId, laggingId);
     }
 
     @ParameterizedTest(name = "isLeaderPruned={0} isFollowerPruned={1}")

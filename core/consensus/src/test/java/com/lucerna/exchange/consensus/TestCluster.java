@@ -49,6 +49,9 @@ final class TestCluster {
     double lossProbability;
     double duplicateProbability;
     boolean isWitnessReachable = true;
+    /** The nodes that do not reach the witness although others do. */
+    int witnessCutMask;
+
     boolean hasRolledBackDisk;
 
     private final PriorityQueue<Message> messages =
@@ -268,7 +271,7 @@ final class TestCluster {
             node.log.sync();
         }
         Long queryTerm = witnessQueries.remove(nodeId);
-        if (queryTerm != null && isWitnessReachable) {
+        if (queryTerm != null && isWitnessReachable && (witnessCutMask & (1 << nodeId)) == 0) {
             witnessTerm = Math.max(witnessTerm, queryTerm);
             long watermarkTerm =
                     releasedEntries.isEmpty() ? 0 : releasedEntries.getLast().term();
