@@ -17,4 +17,7 @@ State: fixed.
 | 9 | An election blames the network | Any lack of a leader did | Only once an operator reports that it is disconnected | `ExchangeStatusTest.blamesTheNetworkOnlyOnceAnOperatorIsDisconnected` |
 | 9 | `--port 70000` prints a stack trace | Only `IOException` was caught | It is an error message | `AdministratorCommandTest.consoleRefusesAnInvalidPortAsUserInput` |
 
+An independent model tester found that the first heading still named the start after the list had dropped its oldest trades, and that a post-only market without
+a price had no alarm. `demo.test.js` and the test of finding 4 cover both.
+
 **Cost.** `upgrade status` has one more stage. The console reads `lucerna.toml` for each request, and loses its last trades at a reconnection.

@@ -55,6 +55,8 @@ test("the archive trades, and its console shows the cluster", () =>
         await page.waitForResponse(`${url}api/markets/2`);
         await page.locator("#book td", { hasText: "bid" }).first().waitFor();
         await page.locator("#trades td").first().waitFor();
+        await page.locator("#trades tr").nth(19).waitFor();
+        await page.locator("#trades-start", { hasText: "Latest trades" }).waitFor();
         assert.equal(await page.locator("#operators tr").count(), 3);
 
         await deployment.run("admin", "set-mode", "halted");

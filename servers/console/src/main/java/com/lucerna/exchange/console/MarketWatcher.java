@@ -109,7 +109,6 @@ final class MarketWatcher implements SessionListener {
         Depth depth = connected.getDepth(marketId, LEVEL_COUNT);
         ObjectNode view = JsonNodeFactory.instance
                 .objectNode()
-                .put("tradesStartTimeMs", market.tradesStartTimeMs)
                 .put("mode", state.mode().name())
                 .put("mark", parameters.toPrice(state.markPriceTicks()).toPlainString());
         depth.bids().forEach(level -> addRow(view, "bids", parameters, level.priceTicks(), level.lots()));
@@ -117,6 +116,9 @@ final class MarketWatcher implements SessionListener {
         market.trades.forEach(trade -> addRow(view, "trades", parameters, trade.priceTicks(), trade.lots())
                 .put("side", trade.takerSide().name())
                 .put("timeMs", trade.timeMs()));
+        if (view.path("trades").size() < TRADE_COUNT) {
+            view.put("tradesStartTimeMs", market.tradesStartTimeMs);
+        }
         market.view = new Reading<>(view);
     }
 
@@ -136,10 +138,10 @@ final class MarketWatcher implements SessionListener {
         WatchedMarket market =
                 watchedMarkets.get(Messages.wrapDecoder(event, buffer, offset).marketId());
         if (market != null) {
-            if (market.trades.size() == TRADE_COUNT) {
+            market.trades.addFirst(new Trade(event.timeMs(), event.takerSide(), event.priceTicks(), event.lots()));
+            if (market.trades.size() > TRADE_COUNT) {
                 market.trades.removeLast();
             }
-            market.trades.addFirst(new Trade(event.timeMs(), event.takerSide(), event.priceTicks(), event.lots()));
         }
     }
 

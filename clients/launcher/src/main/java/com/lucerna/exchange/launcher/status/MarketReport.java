@@ -22,7 +22,8 @@ public record MarketReport(long timeMs, List<MarketState> markets) {
     }
 
     static boolean lacksMarkPrice(MarketState market) {
-        return market.mode() == MarketMode.OPEN && market.markPriceTicks() == 0;
+        return (market.mode() == MarketMode.OPEN || market.mode() == MarketMode.POST_ONLY)
+                && market.markPriceTicks() == 0;
     }
 
     public static MarketReport readMarkets(ExchangeClient client) {

@@ -65,9 +65,8 @@ public record TradingStatus(State state, String reason) {
         long openCount = modes.stream().filter(mode -> mode == MarketMode.OPEN).count();
         if (openCount > 0
                 && report.markets().stream()
-                                .filter(MarketReport::lacksMarkPrice)
-                                .count()
-                        == openCount) {
+                        .filter(market -> market.mode() == MarketMode.OPEN)
+                        .allMatch(MarketReport::lacksMarkPrice)) {
             return new TradingStatus(State.RESTRICTED, "No open market has a price yet.");
         }
         if (openCount > 0) {

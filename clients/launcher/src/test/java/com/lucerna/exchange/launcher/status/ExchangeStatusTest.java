@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -101,13 +103,14 @@ class ExchangeStatusTest {
                 .isEqualTo(new TradingStatus(State.STOPPED, "Cluster 2 has no majority: 0 of 3 operators can vote."));
     }
 
-    @Test
-    void reportsAMarketWithoutAMarkPrice() {
+    @ParameterizedTest
+    @EnumSource(names = {"OPEN", "POST_ONLY"})
+    void reportsAMarketWithoutAMarkPrice(MarketMode mode) {
         addGateway(true);
         addOperator("LEADER");
         var parameters =
                 new MarketParameters(1, "TEST-USD", 1, 1, 0, 0, 0, 0, 0, 0, 0, 500, 0, 1, 1, 0, 0, 0, 1, List.of());
-        var market = new MarketState(parameters, MarketMode.OPEN, 1, 0, 0, 0, 0, 0, 0, 0, 0);
+        var market = new MarketState(parameters, mode, 1, 0, 0, 0, 0, 0, 0, 0, 0);
 
         ExchangeStatus status =
                 ExchangeStatus.fromReports(createReport(), List.of(), new MarketReport(1000, List.of(market)));
@@ -117,5 +120,6 @@ class ExchangeStatusTest {
                                 .anyMatch(alarm -> alarm.toString().contains("TEST-USD")))
                 .as("a restricted state or an alarm in %s", status)
                 .isTrue();
+        assertThat(status.alarms()).anyMatch(alarm -> alarm.source().equals("TEST-USD"));
     }
 }
