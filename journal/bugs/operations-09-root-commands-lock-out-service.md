@@ -11,9 +11,14 @@ its next start. After `restore`, no operator starts. `chown -R` on the deploymen
 caller as its owner. `restore` also creates its files as the caller. Only `deploy/systemd/install` changes the owner afterwards.
 
 **Fix.** `FileOwners` gives a file that root has created to the owner of its directory. `DurableFiles` applies it before it publishes a file, and keeps
-the owner of a file that it replaces. At the end of every command it is applied to `data/`, `snapshots/` and `logs/`. It is not applied to all of
+the owner of a file that it replaces. At the end of every command it is applied to `data/`, `snapshots/`, `logs/` and `run/`. It is not applied to all of
 `keys/`, because the administrator's keys may belong to root on purpose.
+
+An independent model tester found that the first version missed the pid files, and a gateway's file in `/dev/shm`, which now gets the owner of the data directory.
+That version also gave a new deployment, with its secrets, to the owner of the directory around it; now only a deployment whose `lucerna.toml` is another user's counts.
+Starting the servers as that user was rejected, because it may be unable to read the build or the JDK.
 
 **Cost.** A command that runs as root in another user's deployment lists those directories once. If it is killed, the owners are set by the next command.
 
-**Tests.** `BundleTest.installationAsRootKeepsTheOwnerOfTheKeys` and `AdministratorCommandTest.restoreAsRootLeavesFilesOfTheServiceUser`. Both run only as root.
+**Tests.** `BundleTest.installationAsRootKeepsTheOwnerOfTheKeys` and `AdministratorCommandTest.restoreAsRootLeavesFilesOfTheServiceUser`. `DeploymentBuilderTest.givesFilesToAnotherUserOnlyInThatUsersDeployment` and
+`RegistryClusterDirectoryTest.givesItsMemoryFileToTheOwnerOfTheDataDirectory` cover the later finds. All run only as root.

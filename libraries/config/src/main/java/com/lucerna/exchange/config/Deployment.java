@@ -24,7 +24,11 @@ public record Deployment(Path directory, ExchangeConfig exchange) {
             List.of("operator", "log", "snapshot", "gateway", "web", "archive");
 
     public static boolean isInitialized(Path directory) {
-        return Files.exists(directory.resolve(EXCHANGE_FILE_NAME));
+        return Files.exists(getExchangeFile(directory));
+    }
+
+    static Path getExchangeFile(Path directory) {
+        return directory.resolve(EXCHANGE_FILE_NAME);
     }
 
     public static Deployment load(Path directory) {

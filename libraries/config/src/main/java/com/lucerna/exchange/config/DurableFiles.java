@@ -76,7 +76,11 @@ public final class DurableFiles {
         try {
             Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(access.permissions));
             Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            FileOwners.copyOwner(Files.exists(file) ? file : directory, temporaryFile);
+            if (Files.exists(file)) {
+                FileOwners.copyOwner(file, temporaryFile);
+            } else {
+                FileOwners.inheritOwner(temporaryFile);
+            }
             publisher.publishFile(temporaryFile);
         } finally {
             Files.deleteIfExists(temporaryFile);

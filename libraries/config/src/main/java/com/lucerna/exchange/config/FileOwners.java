@@ -15,17 +15,31 @@ import java.util.stream.Stream;
 /** Gives the files that a command creates as root to the owner of their directory, which the servers run as. */
 public final class FileOwners {
     private static final int ROOT_ID = 0;
-    private static final List<String> SERVER_DIRECTORY_NAMES = List.of("data", "snapshots", "logs");
+    private static final List<String> SERVER_DIRECTORY_NAMES = List.of("data", "snapshots", "logs", "run");
 
     private FileOwners() {}
 
-    /** Does nothing unless root owns {@code path} and runs this process. It follows no symbolic or hard link. */
+    /** Applies {@link #copyOwner} from the directory of {@code path}, if that is in a deployment of another user. */
     public static void inheritOwner(Path path) throws IOException {
-        copyOwner(requireNonNull(path.toAbsolutePath().getParent()), path);
+        Path parent = requireNonNull(path.toAbsolutePath().getParent());
+        for (Path ancestor = parent; ancestor != null; ancestor = ancestor.getParent()) {
+            if (isDeploymentOfAnotherUser(ancestor)) {
+                copyOwner(parent, path);
+                return;
+            }
+        }
     }
 
-    /** The same with the owner of {@code source}, such as the file that {@code path} replaces. */
-    static void copyOwner(Path source, Path path) throws IOException {
+    /** A deployment that root creates stays its own, with its secrets, whoever owns the directory around it. */
+    private static boolean isDeploymentOfAnotherUser(Path directory) throws IOException {
+        return isRootProcess()
+                && Deployment.isInitialized(directory)
+                && !Files.getAttribute(Deployment.getExchangeFile(directory), "unix:uid")
+                        .equals(ROOT_ID);
+    }
+
+    /** Does nothing unless root owns {@code path} and runs this process. It follows no symbolic or hard link there. */
+    public static void copyOwner(Path source, Path path) throws IOException {
         Map<String, Object> owner = Files.readAttributes(source, "unix:uid,gid");
         Map<String, Object> attributes = Files.readAttributes(path, "unix:uid,nlink,isDirectory", NOFOLLOW_LINKS);
         if (!Integer.valueOf(ROOT_ID).equals(owner.get("uid"))
@@ -44,9 +58,7 @@ public final class FileOwners {
 
     /** Applies {@link #inheritOwner} to everything that servers write in a deployment. The keys keep their owners. */
     public static void inheritServerFileOwners(Path deploymentDirectory) throws IOException {
-        if (Files.isDirectory(deploymentDirectory)
-                && !Files.getAttribute(deploymentDirectory, "unix:uid").equals(ROOT_ID)
-                && isRootProcess()) {
+        if (isDeploymentOfAnotherUser(deploymentDirectory)) {
             for (String name : SERVER_DIRECTORY_NAMES) {
                 inheritOwnerRecursively(deploymentDirectory.resolve(name), 2);
             }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway.command;
 
 import static com.lucerna.exchange.config.ConfigChecks.checkRange;
 
+import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.config.RestoredGateway;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.gateway.cluster.GenerationRecord;
@@ -64,6 +65,7 @@ final class FileWatermarkStore implements WatermarkStore, AutoCloseable {
         SavedGenerations saved = generationFile.load().orElse(new SavedGenerations(1, 0, List.of()));
         Path previousFile = getMemoryFile(saved.memoryId());
         ByteBuffer memory = mapNewFile(getMemoryFile(memoryId));
+        FileOwners.copyOwner(dataDirectory, getMemoryFile(memoryId));
         if (Files.exists(previousFile)) {
             memory.put(0, Arrays.copyOf(Files.readAllBytes(previousFile), 2 * PAGE_BYTES));
         }

@@ -2,6 +2,7 @@ package com.lucerna.exchange.gateway.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lucerna.exchange.checkpoint.Announcement;
 import com.lucerna.exchange.checkpoint.ClusterDescription;
@@ -167,6 +168,16 @@ class RegistryClusterDirectoryTest {
 
         assertThat(restartAndLoadWatermark()).isEqualTo(new Watermark(1, 3, 6, 51));
         Files.delete(store.getMemoryFile());
+    }
+
+    @Test
+    void givesItsMemoryFileToTheOwnerOfTheDataDirectory() throws IOException {
+        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change a file's owner");
+        Files.setAttribute(directory, "unix:uid", 65_534);
+
+        try (var store = new FileWatermarkStore(directory)) {
+            assertThat(Files.getAttribute(store.getMemoryFile(), "unix:uid")).isEqualTo(65_534);
+        }
     }
 
     @Test
