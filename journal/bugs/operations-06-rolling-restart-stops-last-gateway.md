@@ -13,4 +13,7 @@ without checking that another is ready. reports-08 is the same loop in another c
 **Fix.** `LocalCluster.restartInTurn` is now the only rolling restart, for archives too. It takes the servers that are not ready first, and before
 each step waits until those that it has restarted are ready. It costs two status reads for each server.
 
+On starved CPUs an independent model tester saw the running gateway miss the status read of 1 s, and go first. That read now waits 10 s, which has no test of its own.
+The restart also checks the settings before it stops anything, and leaves out the servers of other hosts.
+
 **Test.** `AdministratorCommandTest.rollingRestartsKeepOneGatewayRunning`.

@@ -199,6 +199,8 @@
     <field name="logFreeBytes" id="72" type="OptionalInt64" sinceVersion="3"/>
     <field name="logBudgetBytes" id="73" type="OptionalInt64" sinceVersion="3" description="The size that the sender's log can reach on its volume"/>
     <field name="skippedPosition" id="74" type="OptionalInt64" sinceVersion="3" description="Of the last epoch end whose snapshot the sender skipped"/>
+    <field name="isRegistryReached" id="90" type="Flag" sinceVersion="3"/>
+    <field name="unusableMask" id="91" type="OptionalInt32" sinceVersion="3" description="The operators that the sender has no link to, and itself while it recovers or replays"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

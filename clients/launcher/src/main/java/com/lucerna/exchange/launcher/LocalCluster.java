@@ -3,6 +3,7 @@ package com.lucerna.exchange.launcher;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.provision.SettingsCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,22 +113,24 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Restarts {@code nodes} one at a time with {@code restart}, which waits until its server is ready. Those that are not
+     * Restarts those of {@code nodes} that run on this machine, one at a time, with {@code restart}, which waits until its server is ready. Those that are not
      * ready go first, so that the last one that serves is never stopped.
      */
     public void restartInTurn(List<Node> nodes, Consumer<Node> restart) {
+        SettingsCheck.checkAllTables(deployment);
         List<Node> remainingNodes = new ArrayList<>(nodes);
+        remainingNodes.retainAll(listLocalNodes());
+        List<Node> restartedNodes = new ArrayList<>();
         while (!remainingNodes.isEmpty()) {
-            waitUntilReady(nodes.stream()
-                    .filter(node -> !remainingNodes.contains(node))
-                    .toList());
-            List<Node> readyNodes = listReadyNodes(remainingNodes);
+            waitUntilReady(restartedNodes);
+            List<Node> readyNodes = listReadyNodes(remainingNodes, StatusClient.COMMAND_TIMEOUT);
             Node next = remainingNodes.stream()
                     .filter(node -> !readyNodes.contains(node))
                     .findFirst()
                     .orElse(remainingNodes.getFirst());
             restart.accept(next);
             remainingNodes.remove(next);
+            restartedNodes.add(next);
         }
     }
 
@@ -138,8 +141,8 @@ public final class LocalCluster implements AutoCloseable {
         waitUntilReady(List.of(node));
     }
 
-    private List<Node> listReadyNodes(List<Node> nodes) {
-        return statusClient.readStatuses(nodes).entrySet().stream()
+    private List<Node> listReadyNodes(List<Node> nodes, Duration timeout) {
+        return statusClient.readStatuses(nodes, timeout).entrySet().stream()
                 .filter(entry -> entry.getValue().path("ready").asBoolean(true)
                         && !entry.getValue().path("role").asString("").equals("RECOVERING"))
                 .map(Map.Entry::getKey)
@@ -150,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
     public void waitUntilReady(List<Node> nodes) {
         Waits.waitUntil("the servers are ready; see " + deployment.directory().resolve("logs"), START_TIMEOUT, () -> {
             nodes.forEach(this::checkRunning);
-            return listReadyNodes(nodes).size() == nodes.size();
+            return listReadyNodes(nodes, StatusClient.POLL_TIMEOUT).size() == nodes.size();
         });
     }
 

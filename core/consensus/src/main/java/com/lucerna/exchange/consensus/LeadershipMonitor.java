@@ -20,6 +20,7 @@ final class LeadershipMonitor {
     private long initialMatchIndex;
     private long transferDeadlineNs;
     private boolean isSuccessorNotified;
+    private int maxCatchUpTimeoutCount;
     private boolean mustStepDown;
 
     LeadershipMonitor(NodeState state, Outbox outbox, LeaderReplication replication) {
@@ -40,20 +41,21 @@ final class LeadershipMonitor {
         return successor != null;
     }
 
-    void startTransfer(int successorId, String reason) {
+    void startTransfer(int successorId, String reason, boolean isSuccessorRequired) {
         if (successor == null && successorId != state.config.nodeId()) {
             successor = successorId == RaftNode.NO_NODE ? findBestVoter() : replication.getFollower(successorId);
             transferStartNs = state.getNowNs();
             initialMatchIndex = successor == null ? 0 : successor.matchIndex;
             isSuccessorNotified = false;
             transferReason = reason;
+            maxCatchUpTimeoutCount = (isSuccessorRequired ? 2 : 1) * MAX_ELECTION_TIMEOUTS_PER_CATCH_UP;
         }
     }
 
     /** Transfers leadership if possible, and steps down otherwise. */
     void resign() {
         mustStepDown = true;
-        startTransfer(RaftNode.NO_NODE, RESIGNATION_REASON);
+        startTransfer(RaftNode.NO_NODE, RESIGNATION_REASON, /* isSuccessorRequired= */ false);
     }
 
     private @Nullable FollowerProgress findBestVoter() {
@@ -101,7 +103,7 @@ final class LeadershipMonitor {
                 / state.config.electionTimeout().toNanos();
         double receivedShare =
                 (double) (follower.matchIndex - initialMatchIndex) / Math.max(1, lastIndex - initialMatchIndex);
-        return timeoutCount >= Math.max(1, receivedShare * MAX_ELECTION_TIMEOUTS_PER_CATCH_UP);
+        return timeoutCount >= Math.max(1, receivedShare * maxCatchUpTimeoutCount);
     }
 
     /** The followers can commit without the leader's disk, but only until its write buffer is full. */
@@ -113,7 +115,7 @@ final class LeadershipMonitor {
             logHealthyNs = nowNs;
         } else if (nowNs - logHealthyNs > SyncProgress.ELECTION_TIMEOUTS_PER_STALL * state.getElectionTimeoutNs()) {
             logHealthyNs = nowNs;
-            startTransfer(RaftNode.NO_NODE, "had a stalled or full disk");
+            startTransfer(RaftNode.NO_NODE, "had a stalled or full disk", /* isSuccessorRequired= */ false);
         }
     }
 

@@ -346,9 +346,9 @@ public final class RaftCore implements RaftNode {
     }
 
     @Override
-    public void transferLeadership(int peerId, String reason) {
+    public void transferLeadership(int peerId, String reason, boolean isSuccessorRequired) {
         if (state.isLeader()) {
-            monitor.startTransfer(peerId, reason);
+            monitor.startTransfer(peerId, reason, isSuccessorRequired);
         }
     }
 

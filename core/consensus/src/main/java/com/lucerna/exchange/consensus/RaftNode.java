@@ -139,8 +139,13 @@ public interface RaftNode {
      * voter. It campaigns once it has every entry, or gets them too slowly. Proposals resume a timeout later.
      *
      * @param reason continues the sentence "leader id=N", for {@link #getLeaderChangeReason()}
+     * @param isSuccessorRequired gives it twice as long for its entries, because another winner would hand over again
      */
-    void transferLeadership(int peerId, String reason);
+    void transferLeadership(int peerId, String reason, boolean isSuccessorRequired);
+
+    default void transferLeadership(int peerId, String reason) {
+        transferLeadership(peerId, reason, /* isSuccessorRequired= */ false);
+    }
 
     /** While false, the node gives up leadership and starts no election. It still replicates and votes. */
     void setElectable(boolean isElectable);

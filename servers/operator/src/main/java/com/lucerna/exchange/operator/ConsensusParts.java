@@ -16,6 +16,8 @@ import com.lucerna.exchange.operator.handoff.HandoffCoordinator;
 import com.lucerna.exchange.operator.handoff.LogImporter;
 import com.lucerna.exchange.operator.leadership.FitnessMonitor;
 import com.lucerna.exchange.operator.leadership.GatewayReach;
+import com.lucerna.exchange.operator.leadership.PeerMajority;
+import com.lucerna.exchange.operator.leadership.RegistryReach;
 import com.lucerna.exchange.operator.link.PeerLinks;
 import com.lucerna.exchange.operator.replica.CatchUpPlanner;
 import com.lucerna.exchange.operator.replica.CommitWitnesses;
@@ -77,6 +79,8 @@ final class ConsensusParts {
     final Electability electability;
     final GatewayReach gateways;
     final FitnessMonitor fitness;
+    final RegistryReach registryReach;
+    final PeerMajority peerMajority;
     final LogPruner pruner;
     final StatusPublisher status;
 
@@ -131,7 +135,9 @@ final class ConsensusParts {
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, clusterLogSpace);
         witnesses = new CommitWitnesses(spec, raft, log, replica);
         catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
-        fitness = new FitnessMonitor(spec, raft, gateways, appender::getDoneBytes, clock.nanoTime());
+        peerMajority = new PeerMajority(spec.getOperatorCount());
+        registryReach = new RegistryReach(spec.getOperatorCount(), registry::getPollCount);
+        fitness = new FitnessMonitor(spec, raft, gateways, registryReach, appender::getDoneBytes, clock.nanoTime());
         orderPort = new OrderPort(
                 spec,
                 raft,

@@ -56,8 +56,14 @@ public record OperatorReport(
      * @param reachedShardCount the gateway shards that answer its probes
      * @param delayUs what its links and its wait for a CPU add to a request, if it leads
      * @param leaderChangeReason why the previous leadership ended, as far as this operator knows
+     * @param hasMajorityOfPeers whether the others could serve orders without it; absent in a report of an earlier release
      */
-    public record Service(boolean isConnected, int reachedShardCount, long delayUs, String leaderChangeReason) {}
+    public record Service(
+            boolean isConnected,
+            int reachedShardCount,
+            long delayUs,
+            String leaderChangeReason,
+            @Nullable Boolean hasMajorityOfPeers) {}
 
     /**
      * Raft's state, in log indexes.

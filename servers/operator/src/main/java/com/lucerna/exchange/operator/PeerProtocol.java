@@ -12,6 +12,7 @@ import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
 import com.lucerna.exchange.protocol.sbe.Flag;
 import com.lucerna.exchange.protocol.sbe.HashTieDecoder;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutputHashDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import com.lucerna.exchange.protocol.sbe.PeerStatusEncoder;
@@ -69,11 +70,24 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .skippedPosition(parts.replica.getSnapshotAligner().getSkippedPosition())
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
+                .unusableMask(getUnusableMask())
+                .isRegistryReached(FrameWriter.toFlag(parts.registryReach.isReached()))
                 .reachedShardCount(fitness.reachedShardCount())
                 .serviceDelayNs(fitness.serviceDelayNs())
                 .failedDelayNs(fitness.failedDelayNs());
         parts.witnesses.encodeEntries(peerStatusEncoder);
         parts.peers.sendMessage(peerId, peerStatusEncoder);
+    }
+
+    private int getUnusableMask() {
+        int mask = 0;
+        for (int id = 0; id < spec.getOperatorCount(); id++) {
+            boolean isUsable = id == spec.operatorId()
+                    ? parts.status.getOrderStatus().role() != OperatorRole.RECOVERING
+                    : parts.peers.isConnected(id);
+            mask |= isUsable ? 0 : 1 << id;
+        }
+        return mask;
     }
 
     @Override
@@ -125,6 +139,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                         status.serviceDelayNs(),
                         status.failedDelayNs()),
                 parts.clock.nanoTime());
+        parts.peerMajority.recordReport(peerId, status.unusableMask(), parts.clock.nanoTime());
+        parts.registryReach.recordPeerReach(peerId, status.isRegistryReached() == Flag.YES);
         parts.candidateHealth.recordPeerMask(peerId, status.defectMask());
         if (status.probeId() != 0) {
             parts.peers.sendMessage(
@@ -157,6 +173,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     public void onClosed(int peerId) {
         parts.fitness.resetPeer(peerId);
         parts.candidateHealth.resetPeer(peerId);
+        parts.peerMajority.resetPeer(peerId);
         parts.raft.onLinkClosed(peerId);
         parts.clusterLogSpace.resetPeer(peerId, parts.clock.nanoTime());
     }

@@ -12,7 +12,6 @@ import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
 import com.lucerna.exchange.launcher.provision.PublicKeysOption;
 import com.lucerna.exchange.launcher.status.ClusterReport;
 import com.lucerna.exchange.launcher.status.ExchangeStatus;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,10 +88,7 @@ public final class ClusterCommand implements Subcommand {
         @Override
         public void run() {
             var cluster = new LocalCluster(deploymentOption.loadDeployment(), true);
-            List<Node> gateways = cluster.listLocalNodes().stream()
-                    .filter(node -> node.kind() == Node.Kind.GATEWAY)
-                    .toList();
-            cluster.restartInTurn(gateways, gateway -> {
+            cluster.restartInTurn(Node.listGateways(cluster.getDeployment()), gateway -> {
                 cluster.restartNode(gateway);
                 System.out.println("Restarted " + gateway.getName() + ".");
             });

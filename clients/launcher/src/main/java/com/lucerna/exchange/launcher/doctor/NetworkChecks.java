@@ -43,7 +43,7 @@ record NetworkChecks(Deployment deployment) {
      * Presents no certificate, because an operator's would displace that operator's live link. In TLS 1.3 the client has
      * verified the server before the server can reject it.
      */
-    String checkHandshake(RequiredLinks.Endpoint endpoint) throws IOException {
+    private String checkHandshake(RequiredLinks.Endpoint endpoint) throws IOException {
         SSLContext context = RegistryTls.createClientContext(
                 deployment, "CN=" + endpoint.node().getIdentity().formatCommonName());
         try (var socket = (SSLSocket) context.getSocketFactory().createSocket()) {

@@ -1,57 +1,41 @@
 package com.lucerna.exchange.launcher.doctor;
 
-import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.StatusClient;
 import com.lucerna.exchange.operator.OperatorReport;
-import java.io.IOException;
 import java.util.List;
-import java.util.Map;
+import tools.jackson.databind.JsonNode;
 
-/** Checks that a cluster keeps a majority while one of its operators restarts. */
+/** Checks that a cluster keeps a majority while one of its operators restarts. It asks only that operator. */
 record RestartCheck(Deployment deployment) {
     String checkMajorityRemains(Node node) {
+        if (!new LocalCluster(deployment, /* isDetached= */ true).listNodes().contains(node)) {
+            throw new UserInputException("the deployment has no node=" + node.getName());
+        }
         if (node.kind() != Node.Kind.OPERATOR) {
             return "it is no operator";
         }
-        List<Node> operators = Node.listOperators(deployment, node.generation());
-        List<Node> voters = new StatusClient(deployment)
-                .readStatuses(operators, StatusClient.COMMAND_TIMEOUT).entrySet().stream()
-                        .filter(entry -> isVoting(
-                                OperatorReport.fromJson(entry.getValue().toString())))
-                        .map(Map.Entry::getKey)
-                        .toList();
-        if (!voters.contains(node)) {
+        JsonNode status = new StatusClient(deployment)
+                .readStatuses(List.of(node), StatusClient.COMMAND_TIMEOUT)
+                .get(node);
+        if (status == null) {
+            return "it does not answer";
+        }
+        OperatorReport report = OperatorReport.fromJson(status.toString());
+        if (!report.hasRecovered() || report.log().leaderId() < 0) {
             return "it does not vote now";
         }
-        List<String> remainingNames = voters.stream()
-                .filter(voter -> !voter.equals(node) && hasTrustedKey(voter))
-                .map(Node::getName)
-                .toList();
-        if (2 * remainingNames.size() <= operators.size()) {
-            throw new UserInputException("only operators=" + remainingNames
-                    + " vote with a key that this host trusts, which is no majority of operator_count="
-                    + operators.size() + "; first install the bundles on the other hosts, and wait until they vote");
+        Boolean hasMajority = report.service() == null ? null : report.service().hasMajorityOfPeers();
+        if (hasMajority == null) {
+            throw new Check.InconclusiveException("it runs an earlier release, which does not report on its peers");
         }
-        return "operators=" + remainingNames + " remain";
-    }
-
-    private static boolean isVoting(OperatorReport report) {
-        return report.hasRecovered() && report.log().leaderId() >= 0;
-    }
-
-    /** An operator whose key has been replaced votes only over the links that it has already. */
-    private boolean hasTrustedKey(Node operator) {
-        OperatorConfig config = deployment.loadCluster(operator.generation()).getOperator(operator.id());
-        try {
-            new NetworkChecks(deployment)
-                    .checkHandshake(new RequiredLinks.Endpoint(
-                            operator, "peer_port", config.host(), config.peerPort(), config.statusPort()));
-            return true;
-        } catch (IOException _) {
-            return false;
+        if (!hasMajority) {
+            throw new UserInputException("the other operators are no majority: too many are down, recover, replay the"
+                    + " log or have no link to each other; after a change of keys, install the bundles on all hosts");
         }
+        return "a majority remains";
     }
 }

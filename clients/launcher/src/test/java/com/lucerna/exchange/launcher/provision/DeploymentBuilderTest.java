@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.FileOwners;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
+import com.lucerna.exchange.launcher.Node;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -94,6 +98,38 @@ class DeploymentBuilderTest {
                 .hasMessageContaining("has files, but no configuration");
 
         assertThat(deployment.getSigningKeyFile("operator-2-0")).content().isEqualTo(signingKey);
+    }
+
+    @Test
+    void givesFilesToAnotherUserOnlyInThatUsersDeployment(@TempDir Path directory) throws IOException {
+        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change a file's owner");
+        int serviceUserId = 65_534;
+        Files.setAttribute(directory, "unix:uid", serviceUserId);
+        Deployment deployment = createLocalDeployment(directory);
+        Path pidFile =
+                Files.createFile(Files.createDirectory(directory.resolve("run")).resolve("registry.pid"));
+        assertThat(Files.getAttribute(deployment.getAuthorityKeyFile(), "unix:uid"))
+                .isEqualTo(0);
+
+        Files.setAttribute(directory.resolve("lucerna.toml"), "unix:uid", serviceUserId);
+        FileOwners.inheritServerFileOwners(directory);
+
+        assertThat(Files.getAttribute(pidFile, "unix:uid")).isEqualTo(serviceUserId);
+        assertThat(Files.getAttribute(deployment.getAuthorityKeyFile(), "unix:uid"))
+                .isEqualTo(0);
+    }
+
+    @Test
+    void rollingRestartStopsNothingIfTheSettingsAreInvalid(@TempDir Path directory) throws IOException {
+        Deployment deployment = createLocalDeployment(directory);
+        Files.writeString(deployment.getSettingsFile(), "[web]\nunknown_key = 1\n");
+        List<Node> restartedNodes = new ArrayList<>();
+
+        assertThatThrownBy(() -> new LocalCluster(deployment, /* isDetached= */ false)
+                        .restartInTurn(Node.listGateways(deployment), restartedNodes::add))
+                .hasMessageContaining("[web]");
+
+        assertThat(restartedNodes).isEmpty();
     }
 
     private static Deployment createLocalDeployment(Path directory) {

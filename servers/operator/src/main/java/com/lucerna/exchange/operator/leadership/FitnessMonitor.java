@@ -25,6 +25,7 @@ public final class FitnessMonitor {
     private final OperatorSpec spec;
     private final RaftNode raft;
     private final GatewayReach gateways;
+    private final RegistryReach registry;
 
     /** The total size of the verified entries that this operator appended. */
     private final LongSupplier verifiedBytes;
@@ -43,11 +44,17 @@ public final class FitnessMonitor {
     private long lastFullReachNs;
 
     public FitnessMonitor(
-            OperatorSpec spec, RaftNode raft, GatewayReach gateways, LongSupplier verifiedBytes, long nowNs) {
+            OperatorSpec spec,
+            RaftNode raft,
+            GatewayReach gateways,
+            RegistryReach registry,
+            LongSupplier verifiedBytes,
+            long nowNs) {
         this.verifiedBytes = verifiedBytes;
         this.spec = spec;
         this.raft = raft;
         this.gateways = gateways;
+        this.registry = registry;
         chooser = new SuccessorChooser(spec.getElectionTimeoutNs());
         peers = new Fitness[spec.getOperatorCount()];
         candidates = new Fitness[peers.length];
@@ -65,6 +72,7 @@ public final class FitnessMonitor {
     public void resetPeer(int peerId) {
         peers[peerId] = Fitness.UNKNOWN;
         probes[peerId] = new LinkProbe();
+        registry.recordPeerReach(peerId, false);
     }
 
     public LinkProbe getProbe(int peerId) {
@@ -89,6 +97,8 @@ public final class FitnessMonitor {
                 Math.max(0, elapsedNs - SAMPLE_INTERVAL_NS) + gateways.getMedianDelayNs() + getMajorityDelayNs(nowNs);
         meanDelayNs += (long) ((delayNs - meanDelayNs) * Math.min(0.5, (double) elapsedNs / SMOOTHING_NS));
         expireReports(nowNs);
+        // A pause of this process is no evidence about its link.
+        registry.samplePolls(Math.min(elapsedNs, SMOOTHING_NS));
 
         if (raft.hasLiveLeader()) {
             lastLeaderContactNs = nowNs;
@@ -113,6 +123,7 @@ public final class FitnessMonitor {
         for (int peerId = 0; peerId < peers.length; peerId++) {
             if (nowNs - reportTimesNs[peerId] > ServingStatus.INTERVAL_NS + spec.getElectionTimeoutNs()) {
                 peers[peerId] = Fitness.UNKNOWN;
+                registry.recordPeerReach(peerId, false);
             }
         }
     }
@@ -124,7 +135,25 @@ public final class FitnessMonitor {
         if (choice != null) {
             LOG.warn("Handing over to operator id={}, because this operator {}", choice.successorId(), choice.reason());
             failure.recordFailure(own.serviceDelayNs(), lastSampleNs);
-            raft.transferLeadership(choice.successorId(), choice.reason());
+            boolean hasPeerFailed = Arrays.stream(peers).anyMatch(peer -> peer.failedDelayNs() > 0);
+            raft.transferLeadership(choice.successorId(), choice.reason(), /* isSuccessorRequired= */ hasPeerFailed);
+        } else if (registry.isCutOff()) {
+            handOverForRegistry(own);
+        }
+    }
+
+    /** The successor must serve orders as well, or it would hand leadership back. */
+    private void handOverForRegistry(Fitness own) {
+        for (int peerId = 0; peerId < candidates.length; peerId++) {
+            Fitness peer = candidates[peerId];
+            if (registry.isReachedByPeer(peerId)
+                    && peer.canLead()
+                    && peer.reachedShardCount() >= own.reachedShardCount()
+                    && !chooser.isMuchSlower(peer.getExpectedDelayNs(), meanDelayNs)) {
+                LOG.warn("Handing over to operator id={}, because this operator does not reach the registry", peerId);
+                raft.transferLeadership(peerId, "did not reach the registry");
+                return;
+            }
         }
     }
 
@@ -174,6 +203,10 @@ public final class FitnessMonitor {
         if (isShardMissing()) {
             alarms.add("This operator is cut off from gateways: it reaches shardCount=" + gateways.getReachedCount()
                     + ", and another operator reaches shardCount=" + getMaxPeerShardCount());
+        }
+        if (registry.isCutOff()) {
+            alarms.add("This operator is cut off from the registry, which another operator reaches;"
+                    + " while it leads, deposits are not credited.");
         }
         if (failure.getDelayNs() > 0) {
             alarms.add("This operator recently found that another would serve clients better as the leader.");

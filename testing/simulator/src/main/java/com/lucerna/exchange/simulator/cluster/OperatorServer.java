@@ -47,6 +47,7 @@ public final class OperatorServer extends Server {
     private List<MemoryVolume> diskImages;
     private DivergentEngine.Divergence initialDivergence = DivergentEngine.Divergence.NONE;
 
+    private boolean isRegistryCut;
     private long durableIndex;
     private long checkedCommitIndex;
     private long maxLogFreeBytes = Long.MAX_VALUE;
@@ -119,7 +120,7 @@ public final class OperatorServer extends Server {
                         SnapshotSettings.DEFAULTS,
                         environment.identity().getSigningKey(spec.getGeneration(), spec.operatorId()),
                         new RegistryAccess(
-                                environment.registry().createServerAccess(),
+                                environment.registry().createServerAccess(() -> isRegistryCut),
                                 process.createExecutor(this::drawRegistryCallNs),
                                 () -> {})),
                 this::wrapEngine);
@@ -137,6 +138,11 @@ public final class OperatorServer extends Server {
 
     private long drawSyncNs(long extraSyncNs) {
         return 1 + scheduler.getRandom().nextLong(2 * (environment.shape().syncNs() + extraSyncNs));
+    }
+
+    public Runnable cutRegistryLink() {
+        isRegistryCut = true;
+        return () -> isRegistryCut = false;
     }
 
     private long drawRegistryCallNs() {

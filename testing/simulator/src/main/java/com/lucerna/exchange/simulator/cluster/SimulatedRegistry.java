@@ -22,6 +22,7 @@ import java.lang.reflect.Proxy;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,13 @@ public final class SimulatedRegistry implements AutoCloseable {
         });
     }
 
-    Registry createServerAccess() {
-        return createProxy((_, method, arguments) -> invokeCall(method, arguments));
+    Registry createServerAccess(BooleanSupplier isLinkCut) {
+        return createProxy((_, method, arguments) -> {
+            if (isLinkCut.getAsBoolean()) {
+                throw new RegistryUnavailableException("the link to the registry is cut");
+            }
+            return invokeCall(method, arguments);
+        });
     }
 
     private static Registry createProxy(InvocationHandler handler) {

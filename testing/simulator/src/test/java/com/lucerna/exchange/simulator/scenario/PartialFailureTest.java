@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
@@ -15,6 +16,7 @@ import com.lucerna.exchange.simulator.cluster.SimulatedCluster;
 import com.lucerna.exchange.simulator.runtime.Host;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,65 @@ class PartialFailureTest {
                     () -> simulation.getActiveCluster().matchesAllReports(OperatorReport::canServe));
         });
         assertThat(result.refusedCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void leaderThatIsCutOffFromTheRegistryHandsOverToAnOperatorThatIsNot(int operatorCount) {
+        RunResult result = assertPasses(operatorCount, 2_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            OperatorServer connected = Scripts.listFollowers(simulation).getLast();
+            List<Runnable> repairs = simulation.getActiveCluster().getOperators().stream()
+                    .filter(operator -> !operator.equals(connected))
+                    .map(OperatorServer::cutRegistryLink)
+                    .toList();
+
+            simulation.runForMs(6_000);
+
+            assertThat(getLeader(simulation)).isEqualTo(connected);
+            assertThat(leader.createReport().alarms()).anyMatch(alarm -> alarm.contains("cut off from the registry"));
+            repairs.forEach(Runnable::run);
+        });
+        assertThat(result.refusedCount()).isZero();
+    }
+
+    @Test
+    void peersAreNoMajorityWithoutALinkBetweenThemOrWhileOneRecovers() {
+        assertPasses(3, 20_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            List<OperatorServer> followers = Scripts.listFollowers(simulation);
+            BooleanSupplier hasMajority =
+                    () -> Objects.requireNonNull(leader.createReport().service().hasMajorityOfPeers());
+            assertThat(hasMajority.getAsBoolean()).isTrue();
+
+            Runnable heal = simulation.injector.partitionHosts(
+                    List.of(followers.getFirst().getHost()),
+                    List.of(followers.getLast().getHost()));
+            simulation.waitUntil("the leader to learn of the cut", () -> !hasMajority.getAsBoolean());
+            heal.run();
+            simulation.waitUntil("the leader to learn of the repair", hasMajority);
+
+            Runnable start = followers.getFirst().kill();
+            simulation.runForMs(2_000);
+            assertThat(hasMajority.getAsBoolean()).isFalse();
+            start.run();
+            simulation.waitUntil("a majority of peers", hasMajority);
+            assertThat(followers.getFirst().createReport().role()).isEqualTo(OperatorRole.FOLLOWER);
+        });
+    }
+
+    @Test
+    void outageOfTheRegistryChangesNoLeader() {
+        assertPasses(3, 2_000, simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            long term = leader.createReport().term();
+            Runnable endOutage = simulation.environment.registry().startOutage();
+            simulation.runForMs(6_000);
+            endOutage.run();
+            simulation.runForMs(3_000);
+
+            assertThat(leader.createReport().term()).isEqualTo(term);
+        });
     }
 
     @Test

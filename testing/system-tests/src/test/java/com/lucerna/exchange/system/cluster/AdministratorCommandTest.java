@@ -72,27 +72,32 @@ final class AdministratorCommandTest {
     }
 
     @Test
-    void refusesARestartThatLeavesNoMajorityWithTrustedKeys() {
+    void refusesARestartThatLeavesNoConnectedMajority() {
         Node replaced = Node.ofOperator(1, 0);
         cluster.start();
-        Waits.waitUntil(
-                "all operators vote",
-                TestExchange.TIMEOUT,
-                () -> cluster.listOperators().stream()
-                        .allMatch(node -> checkRestart(node).output().contains(" remain")));
-        PinnedKeys pins = PinnedKeys.fromDeployment(deployment);
+        cluster.listOperators().forEach(node -> waitForRestartCheck(node, "a majority remains"));
 
+        // Its peers refuse its key, as before their installation.
+        PinnedKeys pins = PinnedKeys.fromDeployment(deployment);
         DurableFiles.replaceFile(
                 pins.directory().resolve(replaced.getName()),
                 pins.findKey("registry-0-0").orElseThrow(),
                 DurableFiles.Access.PUBLIC);
-
-        assertThat(checkRestart(Node.ofOperator(1, 1)).expectFailure()).contains("only operators=[operator-1-2]");
-        checkRestart(replaced).expectSuccess();
         cluster.killNode(replaced);
-        cluster.waitForLeader();
-        assertThat(checkRestart(replaced).expectSuccess()).contains("does not vote");
-        checkRestart(cluster.waitForLeader()).expectFailure();
+        assertThat(checkRestart(replaced).expectSuccess()).contains("does not answer");
+        cluster.startNode(replaced);
+
+        waitForRestartCheck(replaced, "does not vote");
+        for (Node needed : List.of(Node.ofOperator(1, 1), Node.ofOperator(1, 2))) {
+            waitForRestartCheck(needed, "are no majority");
+        }
+    }
+
+    private void waitForRestartCheck(Node node, String expectedText) {
+        Waits.waitUntil(
+                "the restart check of " + node.getName() + " prints " + expectedText,
+                TestExchange.TIMEOUT,
+                () -> checkRestart(node).output().contains(expectedText));
     }
 
     private CommandRun checkRestart(Node node) {
