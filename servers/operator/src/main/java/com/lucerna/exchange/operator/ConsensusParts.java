@@ -128,13 +128,15 @@ final class ConsensusParts {
                         spec.createGenesis(),
                         OperatorNode.SIGNATURE_VERIFIER,
                         spec.cluster().rulesVersion()),
-                engineDecorator);
+                engineDecorator,
+                candidates.getArchivePin()::isUnarchived);
         appender = new LogAppender(spec, raft, replica, runtime.metrics());
         coordinator = new HandoffCoordinator(settings, raft, replica, appender, candidates, registry, snapshots, clock);
         clusterLogSpace = new ClusterLogSpace(spec, raft, appender, logSpace);
         sequencer = new Sequencer(settings, raft, replica, appender, logClock, coordinator, registry, clusterLogSpace);
         witnesses = new CommitWitnesses(spec, raft, log, replica);
-        catchUp = new CatchUpPlanner(spec, raft, replica, restorer, snapshots);
+        catchUp =
+                new CatchUpPlanner(spec, raft, replica, restorer, snapshots, candidates.getArchivePin()::isUnarchived);
         peerMajority = new PeerMajority(spec.getOperatorCount());
         registryReach = new RegistryReach(spec.getOperatorCount(), registry::getPollCount);
         fitness = new FitnessMonitor(spec, raft, gateways, registryReach, appender::getDoneBytes, clock.nanoTime());

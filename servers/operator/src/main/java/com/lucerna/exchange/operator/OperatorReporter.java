@@ -6,6 +6,7 @@ import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.execution.EngineAgent;
 import com.lucerna.exchange.operator.feed.FeedAgent;
+import com.lucerna.exchange.operator.handoff.ArchivePin;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterState;
@@ -191,6 +192,11 @@ final class OperatorReporter {
         }
         for (String fileName : consensus.snapshots.getStatus().damagedFiles()) {
             alarms.add("The snapshot file=" + fileName + " was damaged; check this operator's disk.");
+        }
+        if (consensus.restorer.isAwaitingLog() && consensus.logSpace.isExhausted()) {
+            alarms.add(
+                    "The full log has entries that no archive has, so no snapshot replaces it. Start the archive, or run '"
+                            + ArchivePin.DECLARATION_COMMAND + "'.");
         }
         consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
         if (consensus.logSpace.isAlarmDue()) {

@@ -71,6 +71,11 @@ public final class ArchivePin {
         return isEnabled && !isDeclaredLost && neededEpoch <= epoch;
     }
 
+    /** Returns whether the archives may lack an entry up to {@code position}. */
+    public boolean isUnarchived(long position) {
+        return isEnabled && !isDeclaredLost && archivedPosition < position;
+    }
+
     /** Returns the highest log index that may be pruned. */
     public long getPrunableIndex() {
         return isEnabled && !isDeclaredLost ? releasedIndex : Long.MAX_VALUE;

@@ -9,6 +9,7 @@ import com.lucerna.exchange.operator.state.ClusterState;
 import com.lucerna.exchange.protocol.sbe.PeerStatusDecoder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class CatchUpPlanner {
     private final ExecutionProgress progress;
     private final StateRestorer restorer;
     private final SnapshotService snapshots;
+    private final LongPredicate isPositionUnarchived;
     private final List<Peer> peers;
     private long leaderStatusNs;
     private long skippedTargetPosition;
@@ -74,7 +76,13 @@ public final class CatchUpPlanner {
     }
 
     public CatchUpPlanner(
-            OperatorSpec spec, RaftNode raft, Replica replica, StateRestorer restorer, SnapshotService snapshots) {
+            OperatorSpec spec,
+            RaftNode raft,
+            Replica replica,
+            StateRestorer restorer,
+            SnapshotService snapshots,
+            LongPredicate isPositionUnarchived) {
+        this.isPositionUnarchived = isPositionUnarchived;
         this.raft = raft;
         this.replica = replica;
         this.hasher = replica.getHasher();
@@ -128,7 +136,11 @@ public final class CatchUpPlanner {
                 isAccepting && !replica.getSubmittedState().getPhase().isPending();
         boolean isEpochEndDue = publishTarget(peer, isAccepting, canEndEpoch, nowNs)
                 || (canEndEpoch && isSnapshotMissing(status.requiredSnapshotIndex(), nowNs));
-        boolean isDeferred = peer.isTargetPublished && peer.position == 0 && nowNs - peer.targetNs < MAX_DEFERRAL_NS;
+        // While the archives lag, the peer installs no snapshot before its log has caught up.
+        boolean isDeferred = peer.isTargetPublished
+                && !isPositionUnarchived.test(snapshots.getStatus().certifiedPosition())
+                && peer.position == 0
+                && nowNs - peer.targetNs < MAX_DEFERRAL_NS;
         raft.deferCatchUp(peerId, isDeferred ? peer.deferredIndex : 0);
         return isEpochEndDue;
     }
@@ -178,6 +190,7 @@ public final class CatchUpPlanner {
                 && progress.getSubmittedIndex() >= raft.getCommitIndex()
                 && getPosition() < certifiedPosition
                 && certifiedPosition != skippedCertifiedPosition
+                && !isPositionUnarchived.test(certifiedPosition)
                 && replica.getControlEntries().isActivated()
                 && !replica.getControlEntries().isRetired()) {
             skippedCertifiedPosition = certifiedPosition;

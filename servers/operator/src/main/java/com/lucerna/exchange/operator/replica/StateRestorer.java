@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.replica;
 
 import com.lucerna.exchange.consensus.RaftLog;
 import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.consensus.RaftRole;
 import com.lucerna.exchange.engine.Engine;
 import com.lucerna.exchange.operator.service.LogAddress;
 import com.lucerna.exchange.operator.service.RestoreRequest;
@@ -9,9 +10,11 @@ import com.lucerna.exchange.operator.service.RestoredEpoch;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.ClusterChunk;
+import com.lucerna.exchange.operator.state.ClusterState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,11 @@ import org.slf4j.LoggerFactory;
 public final class StateRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(StateRestorer.class);
 
+    /** Without a leader, no log catches up. */
+    private static final long LEADER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final OperatorSpec spec;
+    private final LongPredicate isPositionUnarchived;
     private final RaftNode raft;
     private final RaftLog log;
     private final Replica replica;
@@ -47,6 +54,8 @@ public final class StateRestorer {
     private long requestedIndex;
 
     private boolean isAwaitingLaterSnapshot;
+    private boolean isAwaitingLog;
+    private long logWaitDeadlineNs;
     private long retryDeadlineNs;
     private long outvotedBaseEpoch = -1;
     private int divergenceCount;
@@ -59,7 +68,9 @@ public final class StateRestorer {
             Replica replica,
             SnapshotService snapshots,
             Supplier<Engine> genesisFactory,
-            UnaryOperator<Engine> engineDecorator) {
+            UnaryOperator<Engine> engineDecorator,
+            LongPredicate isPositionUnarchived) {
+        this.isPositionUnarchived = isPositionUnarchived;
         this.spec = spec;
         this.raft = raft;
         this.log = log;
@@ -118,9 +129,43 @@ public final class StateRestorer {
         if (restore == null || !restore.isDone() || !replica.canLoadState()) {
             return 0;
         }
-        installState(restore.join().orElseGet(this::createGenesis));
+        Optional<RestoredEpoch> restored = restore.join();
+        if (restored.isPresent() && mustAwaitLog(restored.get(), nowNs)) {
+            return 0;
+        }
+        installState(restored.orElseGet(this::createGenesis));
         restore = null;
+        isAwaitingLog = false;
         return 1;
+    }
+
+    /**
+     * A snapshot beyond the log replaces the log. Every operator could do that in turn, so while no archive has the entries
+     * before the snapshot, it is installed only once the leader has sent them.
+     */
+    private boolean mustAwaitLog(RestoredEpoch restored, long nowNs) {
+        LogAddress address = restored.address();
+        if (!isAwaitingLog || (raft.hasLiveLeader() && raft.getRole() != RaftRole.LEADER)) {
+            logWaitDeadlineNs = nowNs + LEADER_TIMEOUT_NS;
+        }
+        isAwaitingLog = address.generation() == spec.getGeneration()
+                && address.index() > raft.getCommitIndex()
+                && (address.index() > log.getLastIndex() || log.getTerm(address.index()) != address.term())
+                && log.getLastIndex() > log.getBaseIndex()
+                && raft.getRequiredSnapshotIndex() == 0
+                && nowNs - logWaitDeadlineNs < 0
+                && isNeededByArchive(restored.cluster().copyState());
+        return isAwaitingLog;
+    }
+
+    /** The source cluster keeps what a standby has imported. */
+    private boolean isNeededByArchive(ClusterState state) {
+        return state.getGeneration() >= spec.getGeneration() && isPositionUnarchived.test(state.getPosition());
+    }
+
+    /** Returns whether a loaded snapshot waits because it would replace entries that no archive has. */
+    public boolean isAwaitingLog() {
+        return isAwaitingLog;
     }
 
     private void checkState(long nowNs) {
@@ -194,6 +239,7 @@ public final class StateRestorer {
 
     /** Frees the engine of a restore that will not be installed, now or when it completes. */
     public void abandonRestore() {
+        isAwaitingLog = false;
         if (restore != null) {
             var _ = restore.thenAccept(
                     restored -> restored.ifPresent(epoch -> epoch.engine().close()));

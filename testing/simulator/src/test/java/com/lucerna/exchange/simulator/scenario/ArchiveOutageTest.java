@@ -7,6 +7,8 @@ import com.lucerna.exchange.client.OrderRequest;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +64,53 @@ class ArchiveOutageTest {
 
             assertThat(standby.createReport().log().baseIndex()).isGreaterThan(lastIndex);
             repair.run();
+        });
+    }
+
+    @Test
+    void operatorsWithUnequalVolumesKeepTheLogForAnArchiveThatIsDown() {
+        assertPasses(3, 500, simulation -> {
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            simulation.waitUntilHealthy();
+            operators.forEach(OperatorServer::expectArchive);
+            List<Runnable> repairs = IntStream.range(0, 3)
+                    .mapToObj(id -> operators.get(id).limitLogVolume((600 + 200 * id) << 10))
+                    .toList();
+            long lastIndex = operators.getFirst().createReport().log().lastIndex();
+
+            var order = new OrderRequest().setLimit(1, Side.BUY, 9_900, 1);
+            for (int count = 0; count < 1_200; count++) {
+                simulation.workload.sendOrders(count % 4, order, 20);
+                simulation.runForMs(5);
+            }
+
+            assertThat(simulation.getActiveCluster().listReports())
+                    .allMatch(report -> report.log().baseIndex() <= lastIndex);
+            assertThat(simulation.workload.listRefusalReasons()).isNotEmpty();
+            operators.forEach(OperatorServer::declareArchivesLost);
+            simulation.workload.placeRestingOrders(100);
+            repairs.forEach(Runnable::run);
+        });
+    }
+
+    @Test
+    void restartedOperatorKeepsTheLogForAnArchiveThatIsDown() {
+        assertPasses(3, 500, simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            OperatorServer follower = Scripts.listFollowers(simulation).getFirst();
+            long lastIndex = follower.createReport().log().lastIndex();
+            Runnable restart = follower.kill();
+            simulation.workload.placeRestingOrders(3_000);
+            simulation.runForMs(1_500);
+
+            restart.run();
+            simulation.waitUntil("the start", () -> follower.createReport() != null);
+            follower.expectArchive();
+            simulation.runForMs(1_500);
+
+            assertThat(follower.createReport().hasRecovered()).isTrue();
+            assertThat(follower.createReport().log().baseIndex()).isLessThanOrEqualTo(lastIndex);
         });
     }
 
