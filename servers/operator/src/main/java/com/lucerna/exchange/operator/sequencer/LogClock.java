@@ -1,5 +1,6 @@
 package com.lucerna.exchange.operator.sequencer;
 
+import com.lucerna.exchange.engine.RulesVersion;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ public final class LogClock {
     /** Whether the two middle clocks of an even count disagree, and the log did not vouch for the earlier one. */
     private boolean isMedianDisputed;
 
+    private boolean isDisputeLogged = true;
     private long earliestOffsetMs;
     private long latestOffsetMs;
 
@@ -91,7 +93,8 @@ public final class LogClock {
         long steppedMs = steppedClock.selectTimeMs(wallTimeMs, monotonicMs, previousTimeMs);
 
         long upperMedianMs = confirmedClock.getUpperMedianMs(monotonicMs);
-        isMedianDisputed = upperMedianMs - confirmedMs > MAX_SKEW_MS
+        isMedianDisputed = isDisputeLogged
+                && upperMedianMs - confirmedMs > MAX_SKEW_MS
                 && (isMedianDisputed || Math.abs(confirmedMs - previousTimeMs) > MAX_ENTRY_INTERVAL_MS);
         slewedTime = Math.max(previousTimeMs * PERCENT, computeSlewedTime(confirmedMs, monotonicMs));
         slewMonotonicMs = monotonicMs;
@@ -146,5 +149,10 @@ public final class LogClock {
 
     private long getMonotonicMs() {
         return Math.floorDiv(monotonicClock.nanoTime(), TimeUnit.MILLISECONDS.toNanos(1));
+    }
+
+    /** Rules before version 4 take a later bound for elapsed time, so one clock that is ahead must not set it. */
+    void setRulesVersion(int rulesVersion) {
+        isDisputeLogged = rulesVersion >= RulesVersion.V4;
     }
 }

@@ -202,6 +202,7 @@ public final class Sequencer {
 
     /** Rules version 2 knows only log time, so that follows a forward step at once unless a wrong one would last for long. */
     private long advanceLogTimeMs(ClusterState state) {
+        clock.setRulesVersion(state.getRulesVersion());
         long timeMs = clock.advanceLogTimeMs(state.getTimeMs());
         long stepMs = Math.max(0, clock.getLatestOffsetMs());
         return hasRuleClocks(state) || stepMs > MAX_V2_STEP_MS ? timeMs : timeMs + stepMs;

@@ -62,6 +62,16 @@ class LogClockTest {
         assertOffsets(0, 0);
     }
 
+    @ParameterizedTest(name = "rulesVersion={0}")
+    @CsvSource({"2, 0", "3, 0", "4, 3600000"})
+    void oneClockThatIsAheadSetsNoBoundUnderEarlierRules(int rulesVersion, long expectedOffsetMs) {
+        clock.setRulesVersion(rulesVersion);
+        clock.recordPeerTime(1, TRUE_TIME_MS + 3_600_000, 0, 0);
+
+        assertThat(clock.advanceLogTimeMs(TRUE_TIME_MS - 30_000)).isEqualTo(TRUE_TIME_MS);
+        assertOffsets(0, expectedOffsetMs);
+    }
+
     @Test
     void ignoresAJumpOfTheOwnClockBetweenSamples() {
         clock.recordPeerTime(1, TRUE_TIME_MS, 0, 0);
