@@ -14,4 +14,6 @@ majority, or across a change of leader, it answers `SESSION_LOST`. The SDK repor
 
 **Cost.** Such a logout takes a round trip to the cluster. In these faults the orders are still cancelled, because the cluster cannot learn of the logout; the client now knows.
 
+The tester's script asserted `LOGGED_OUT` as part of its setup. A copy that fails only for lost orders after `LOGGED_OUT` got `SESSION_LOST` in both faults, and `LOGGED_OUT` with all orders kept in its control.
+
 **Tests.** `LogoutTest` and `SilentGatewayTest.reportsALogoutThatIsNotConfirmed`.
