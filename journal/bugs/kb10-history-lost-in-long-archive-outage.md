@@ -16,10 +16,9 @@ because each is certified before the archive has reported it. So the pin also ha
 reached their log. An archive that returns first reports its old position and only then records its hole, so counting that first report would
 have blocked the operators a second time.
 
-The first version also held a standby's log without limit. On separate hosts an archive learns of a new cluster only from its announcement, so that log
-would have filled before the handoff. A standby now takes the archived position from the old cluster, and still prunes for space, since that cluster has its entries.
+The first version also held a standby's log without limit, which was [found-state-03](found-state-03-archive-pin-fills-standby-log.md).
 
 Cost: availability. An archive outage that outlasts `max_bytes` stops new orders, and in the end cancels and liquidations, until an archive has
-caught up or the administrator acts. The alarm comes after 15 s. `LossDeclaration` and `SourceStatus` have one more field.
+caught up or the administrator acts. The alarm comes after 15 s. `LossDeclaration` has one more field.
 
 `ArchiveOutageTest` and `ArchivePinTest.declarationOutlivesARestartAndEndsWhenAnArchiveIsCurrent` show it.

@@ -16,3 +16,4 @@ the history got a hole for their time. The announcement of a running cluster of 
 **Cost.** Going back to 0.1.0 takes one more step, the removal of the archives, which accepts that hole.
 
 **Test.** `UpgradeChecksTest.refusesAClusterThatServesNoArchiveWhileTheExchangeHasOne` shows the refusal.
+The tester's script needed one more upgrade, to rules version 3, because an exchange now goes back one version at a time. Its check is unchanged.

@@ -201,7 +201,7 @@ final class OperatorReporter {
         consensus.candidates.getArchivePin().findAlarm(clock.nanoTime()).ifPresent(alarms::add);
         if (consensus.logSpace.isAlarmDue()) {
             alarms.add("The log has freeBytes=" + consensus.logSpace.getFreeBytes() + " of budgetBytes="
-                    + consensus.logSpace.getBudgetBytes() + " until a checkpoint is signed.");
+                    + consensus.logSpace.getBudgetBytes() + " until a checkpoint is signed and archived.");
         }
         if (Math.abs(consensus.logClock.getClockOffsetMs()) > MAX_CLOCK_OFFSET_MS) {
             alarms.add("The clock differs from the cluster's by offsetMs=" + consensus.logClock.getClockOffsetMs());
