@@ -198,7 +198,7 @@
     <field name="requiredSnapshotIndex" id="71" type="OptionalInt64" sinceVersion="3" description="While the sender has no state, the lowest log index of a snapshot that its log continues"/>
     <field name="logFreeBytes" id="72" type="OptionalInt64" sinceVersion="3"/>
     <field name="logBudgetBytes" id="73" type="OptionalInt64" sinceVersion="3" description="The size that the sender's log can reach on its volume"/>
-    <field name="skippedPosition" id="74" type="OptionalInt64" sinceVersion="3" description="Of the last epoch end whose snapshot the sender skipped"/>
+    <field name="skippedPosition" id="74" type="OptionalInt64" sinceVersion="3" description="Of the last epoch end whose snapshot the sender skipped; -1 while it has no state or its snapshot volume fails"/>
     <field name="isRegistryReached" id="90" type="Flag" sinceVersion="3"/>
     <field name="unusableMask" id="91" type="OptionalInt32" sinceVersion="3" description="The operators that the sender has no link to, and itself while it recovers or replays"/>
   </sbe:message>

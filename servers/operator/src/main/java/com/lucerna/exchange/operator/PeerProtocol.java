@@ -7,6 +7,7 @@ import com.lucerna.exchange.operator.link.FrameWriter;
 import com.lucerna.exchange.operator.link.LinkProbe;
 import com.lucerna.exchange.operator.link.OperatorLink;
 import com.lucerna.exchange.operator.link.ServingStatus;
+import com.lucerna.exchange.operator.replica.SnapshotAligner;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.protocol.Frame;
 import com.lucerna.exchange.protocol.MalformedFrameException;
@@ -67,7 +68,10 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .requiredSnapshotIndex(parts.restorer.getRequiredSnapshotIndex())
                 .logFreeBytes(parts.logSpace.getFreeBytes())
                 .logBudgetBytes(parts.logSpace.getBudgetBytes())
-                .skippedPosition(parts.replica.getSnapshotAligner().getSkippedPosition())
+                .skippedPosition(
+                        parts.replica.isLoaded() && !parts.snapshots.isVolumeFailing()
+                                ? parts.replica.getSnapshotAligner().getSkippedPosition()
+                                : SnapshotAligner.CANNOT_SIGN)
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .unusableMask(getUnusableMask())

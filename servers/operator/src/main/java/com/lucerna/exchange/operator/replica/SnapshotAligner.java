@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
  * too, and so is free when they are.
  */
 public final class SnapshotAligner {
+    /** Reported in place of a skipped position by an operator that can sign no checkpoint. */
+    public static final long CANNOT_SIGN = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotAligner.class);
     private static final long HOLD_NS = 2 * ServingStatus.INTERVAL_NS;
     private static final long REPORT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -42,7 +45,7 @@ public final class SnapshotAligner {
     }
 
     public void recordPeerSkip(int peerId, long peerSkippedPosition, long nowNs) {
-        peerReports[peerId] = new PeerReport(peerSkippedPosition, nowNs);
+        peerReports[peerId] = peerSkippedPosition == CANNOT_SIGN ? null : new PeerReport(peerSkippedPosition, nowNs);
     }
 
     void recordSkip(long position) {

@@ -69,6 +69,9 @@ public interface SnapshotService {
     /** Returns whether the volume has room for a snapshot, and has had no I/O error since the last one. */
     boolean canSaveSnapshot();
 
+    /** Returns whether the volume has had an I/O error, and has saved no snapshot since. */
+    boolean isVolumeFailing();
+
     /** Describes the registered checkpoints that this operator did not compute, and a recent I/O error. */
     List<String> listCheckpointAlarms();
 }

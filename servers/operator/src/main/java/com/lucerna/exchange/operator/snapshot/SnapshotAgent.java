@@ -218,6 +218,11 @@ public final class SnapshotAgent implements Agent, SnapshotService {
     }
 
     @Override
+    public boolean isVolumeFailing() {
+        return volumeHealth.findAlarm().isPresent();
+    }
+
+    @Override
     public List<String> listCheckpointAlarms() {
         return Stream.concat(auditor.listAlarms().stream(), volumeHealth.findAlarm().stream())
                 .toList();

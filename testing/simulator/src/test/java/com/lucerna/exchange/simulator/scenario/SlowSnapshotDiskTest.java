@@ -14,19 +14,24 @@ import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowSnapshotDiskTest {
     private static final long EPOCH_LENGTH_MS = 500;
 
-    @Test
-    void checkpointsContinueWhileSavesOutlastAnEpoch() {
+    @ParameterizedTest(name = "isThirdOperatorRunning={0}")
+    @ValueSource(booleans = {false, true})
+    void checkpointsContinueWhileSavesOutlastAnEpoch(boolean isThirdOperatorRunning) {
         // Syncs of 2 ms make each save long enough for stallSaves to observe it.
         var shape = new Shape(3, List.of(1, 2), EPOCH_LENGTH_MS, 100_000, 2_000_000, 16 << 20, 20);
         assertPassesUntraced(shape, simulation -> {
             simulation.waitUntilHealthy();
             OperatorServer leader = getLeader(simulation);
             List<OperatorServer> followers = listFollowers(simulation);
-            Runnable restart = followers.getLast().kill();
+            Runnable restart = isThirdOperatorRunning
+                    ? followers.getLast().fillSnapshotDisk()
+                    : followers.getLast().kill();
             Scheduler scheduler = simulation.environment.scheduler();
             long endMs = scheduler.getNowMs() + 14 * EPOCH_LENGTH_MS;
             simulation.waitUntil(
