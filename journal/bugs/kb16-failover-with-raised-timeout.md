@@ -12,7 +12,10 @@ elections](../starved-cpus.md), and slows a failover meanwhile.
 **Fix.** Starvation makes heartbeats late all the time. So after 10 configured timeouts in which none was late, by default 1 s, the timeout returns to its setting at once.
 The slow halving remains for delays that only shrink.
 
+The first version also reset the timeout before the first leader, when no silence is measured. An independent model tester saw a cold start over slow links take 26 s.
+Only a contact resets it now.
+
 **Cost.** Delays that come in bursts over 1 s apart, with punctual heartbeats between them, meet the configured timeout each time, and can each cause an election.
 A failure within 1 s of repeated delays still waits for the raised timeout: nothing tells it from one more of those delays.
 
-**Test.** `SlowOperatorTest.failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms`. `StarvationTest` still bounds the elections.
+**Test.** `SlowOperatorTest.failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms`. `ElectionTimeoutTest` covers the cold start, and `StarvationTest` still bounds the elections.

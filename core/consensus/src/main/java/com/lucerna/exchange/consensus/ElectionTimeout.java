@@ -63,10 +63,11 @@ final class ElectionTimeout {
             punctualFromNs = Math.max(
                     punctualFromNs, nowNs + PUNCTUAL_TIME_PER_SILENCE * Math.min(lastSilenceNs, configuredNs / 2));
         }
+        boolean hasContact = silenceNs < lastSilenceNs;
         lastSilenceNs = silenceNs;
         if (silenceNs > configuredNs / 7) {
             lastLatenessNs = nowNs;
-        } else if (nowNs - lastLatenessNs > RESET_INTERVAL_TIMEOUTS * configuredNs) {
+        } else if (hasContact && nowNs - lastLatenessNs > RESET_INTERVAL_TIMEOUTS * configuredNs) {
             timeoutNs = configuredNs;
         }
         if (silenceNs > timeoutNs / 4) {
