@@ -31,8 +31,21 @@ The mapped page survives the process, but not the host, or a container with its 
 earlier. Take two histories in which all servers lose power and one operator stays away. In one, a disk also loses its last
 second; in the other, nothing was acknowledged in that second. The surviving servers hold the same bytes in both. So the
 exchange must either refuse in both, although it has to resume by itself in the second, or a gateway must sync before each
-release. That adds a second sync in series to every acknowledgment, and needs a queue for results, replies and events in each
-shard. It has not been built. `gatewaysRememberWhatTheyReleasedJustBeforeAPowerLoss` is the expected failure.
+release. That adds a second sync in series to every acknowledgment.
+
+A prototype gave each shard a file of one sector, which it wrote with `O_DSYNC` once in each duty cycle, before it flushed its answers. It ran alternately with its
+parent 5823f2c6 on 32 otherwise idle cores with one shared disk, on `reference.toml` with a warm-up of 20 s and a peak of 25 s. Neither refused a request.
+
+| Build | p50 in three runs, ms | p99 in three runs, ms |
+| --- | --- | --- |
+| Without the sync | 0.72, 0.65, 0.58 | 3.17, 1.30, 1.13 |
+| With it | 2.61, 2.69, 2.08 | 5.50, 5.50, 4.42 |
+
+So a fix is possible, at about four times the latency. The prototype is not one yet. It did not read the files at a start, nor hold back feeds that bypass that flush, and
+a stalled disk would hang its gateway, which is [new-core-02](new-core-02-stalled-volume-hangs-gateway.md) again. A complete version must queue the operators' frames while another thread syncs, and
+must turn clients away while its disk stalls.
+
+`gatewaysRememberWhatTheyReleasedJustBeforeAPowerLoss` is the expected failure.
 
 ## Wrong turns
 
