@@ -41,8 +41,25 @@ final class BuildOptions {
                         .size();
     }
 
-    int getRulesVersion() throws InterruptedException {
-        return rulesVersion != null ? rulesVersion : readNewestRulesVersion();
+    int getRulesVersion(LocalCluster cluster) throws InterruptedException {
+        int activeVersion = cluster.getDeployment()
+                .loadCluster(new Upgrade(cluster).findActiveGeneration())
+                .rulesVersion();
+        return selectRulesVersion(rulesVersion, readNewestRulesVersion(), activeVersion);
+    }
+
+    /** The new cluster replays the active one's log before it applies its own rules, so its release needs both. */
+    static int selectRulesVersion(@Nullable Integer requestedVersion, int newestVersion, int activeVersion) {
+        if (activeVersion > newestVersion) {
+            throw new UserInputException("the release has no rulesVersion above " + newestVersion
+                    + ", and the active cluster runs rulesVersion=" + activeVersion
+                    + "; first upgrade to the present release with --rules-version " + (activeVersion - 1));
+        }
+        if (requestedVersion != null && requestedVersion > newestVersion) {
+            throw new UserInputException(
+                    "--rules-version=" + requestedVersion + " exceeds the release's rulesVersion=" + newestVersion);
+        }
+        return requestedVersion != null ? requestedVersion : newestVersion;
     }
 
     /** Every release has raised the rules version. */

@@ -43,7 +43,8 @@ public final class UpgradeCommand implements Subcommand {
             throws InterruptedException {
         LocalCluster cluster = attachCluster(deployment);
         int generation = new UpgradeRun(cluster, Duration.ofSeconds(timeoutS), System.out::println)
-                .upgradeOperators(build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
+                .upgradeOperators(
+                        build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
         boolean isEarlierRelease = build.isEarlierRelease();
         var upgrade = new Upgrade(cluster);
         if (!isEarlierRelease) {
@@ -88,10 +89,11 @@ public final class UpgradeCommand implements Subcommand {
         }
         if (hosts == null) {
             int generation = upgrade.startCandidate(
-                    build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion());
+                    build.getOperatorCount(cluster), build.createLauncher(), build.getRulesVersion(cluster));
             System.out.println("Started generation " + generation + ". Follow it with 'lucerna upgrade status'.");
         } else {
-            int generation = upgrade.createCandidate(hosts, build.getRulesVersion(), publicKeys.createProvisioner())
+            int generation = upgrade.createCandidate(
+                            hosts, build.getRulesVersion(cluster), publicKeys.createProvisioner())
                     .generation();
             System.out.println("Created generation " + generation + ", and started none of its operators.");
             publicKeys.publishBundles(cluster.getDeployment());

@@ -72,6 +72,14 @@ class UpgradeChecksTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void refusesAReleaseThatLacksTheActiveOrTheRequestedRules() {
+        assertThatThrownBy(() -> BuildOptions.selectRulesVersion(null, 3, 4)).hasMessageContaining("--rules-version 3");
+        assertThatThrownBy(() -> BuildOptions.selectRulesVersion(5, 4, 4)).hasMessageContaining("exceeds");
+        assertThat(BuildOptions.selectRulesVersion(3, 4, 4)).isEqualTo(3);
+        assertThat(BuildOptions.selectRulesVersion(null, 3, 3)).isEqualTo(3);
+    }
+
     private void claimDirectory(int generation) throws IOException {
         DirectoryOwner owner = DirectoryOwner.describeOperator(deployment, deployment.loadCluster(generation), 0);
         Path directory = deployment.getDataDirectory(owner.node());
