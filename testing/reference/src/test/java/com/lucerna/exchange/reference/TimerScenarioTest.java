@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -65,6 +66,20 @@ final class TimerScenarioTest extends ScenarioSupport {
         assertThat(describeBook()).isEqualTo("1@100 |");
         driver.advanceTime(1);
         assertThat(takeCancelReasons()).containsExactly(OrderReason.DISCONNECT);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-core-04", message = "the book after an absence of 12 s")
+    void overdueDisconnectCancelsAfterALoginThatOvertookIt() {
+        EncodedMessage disconnect = placeBidAndEncodeDisconnect(0);
+        driver.setTimeMs(driver.getTimeMs() + 12_000);
+        driver.executeInputs(
+                Inputs.encodeSource(1),
+                Inputs.encodeLogin(A, 0, true, 1_000, 1_000),
+                Inputs.encodeSource(0),
+                disconnect);
+        driver.advanceTime(750);
+        assertThat(describeBook()).as("the book after an absence of 12 s").isEqualTo("|");
     }
 
     private EncodedMessage placeBidAndEncodeDisconnect(long offsetMs) {
