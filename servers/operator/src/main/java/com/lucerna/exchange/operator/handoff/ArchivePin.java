@@ -149,11 +149,12 @@ public final class ArchivePin {
                 hasIncompleteArchive = true;
                 return;
             }
-            coverage = new Coverage(
-                    firstPosition,
-                    known.equals(Coverage.NONE)
-                            ? continuousPosition
-                            : Math.max(known.continuousPosition(), continuousPosition));
+            if (known.equals(Coverage.NONE)) {
+                coverage = new Coverage(firstPosition, position + 1);
+            } else if (position + 1 >= known.continuousPosition()) {
+                // An archive that is further behind may get a hole, so it must not displace the one that counts.
+                coverage = new Coverage(firstPosition, Math.max(known.continuousPosition(), continuousPosition));
+            }
             hasIncompleteArchive = false;
         }
         recordArchivedPosition(position);

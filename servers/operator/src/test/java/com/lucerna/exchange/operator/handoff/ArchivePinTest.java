@@ -124,6 +124,41 @@ class ArchivePinTest {
         assertThat(restartedPin.getPrunableIndex()).isEqualTo(90);
     }
 
+    @ParameterizedTest(name = "isRestarted={0}")
+    @ValueSource(booleans = {false, true})
+    void archiveThatReturnsFarBehindDoesNotDisplaceTheCurrentOne(boolean isRestarted, @TempDir Path directory) {
+        var expectation = new ArchiveExpectation(pin, directory, () -> true);
+        expectation.updatePin();
+        pin.declareArchivesLost();
+        pin.sampleState(6, 60, 60, 0);
+        pin.recordReport(60, 15, 15);
+        expectation.updatePin();
+        ArchivePin current = pin;
+        if (isRestarted) {
+            current = new ArchivePin();
+            new ArchiveExpectation(current, directory, () -> true).updatePin();
+        }
+
+        current.recordReport(20, 1, 1);
+        current.sampleState(9, 90, 90, SECOND_NS);
+        current.recordReport(100, 15, 15);
+
+        assertThat(current.getPrunableIndex()).isEqualTo(90);
+    }
+
+    @Test
+    void completeArchiveThatLagsSlightlyDisplacesAnIncompleteOne() {
+        pin.enablePin();
+        pin.recordReport(60, 15, 15);
+        pin.recordReport(70, 15, 15);
+        pin.recordReport(65, 1, 1);
+
+        pin.sampleState(9, 90, 90, 0);
+        pin.recordReport(100, 15, 15);
+
+        assertThat(pin.getPrunableIndex()).isZero();
+    }
+
     /** The operator of a new cluster has no file, although another archive holds position 1. */
     @ParameterizedTest(name = "isReportFirst={0}")
     @ValueSource(booleans = {false, true})
