@@ -3,7 +3,6 @@ package com.lucerna.exchange.launcher;
 import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
-import com.lucerna.exchange.launcher.provision.SettingsCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

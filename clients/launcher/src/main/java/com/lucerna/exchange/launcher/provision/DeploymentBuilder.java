@@ -21,6 +21,7 @@ import com.lucerna.exchange.launcher.DeploymentPlan;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.ScrapeTargets;
+import com.lucerna.exchange.launcher.SettingsCheck;
 import com.lucerna.exchange.settlement.DeploymentIdentities;
 import com.lucerna.exchange.transport.PeerIdentity;
 import com.lucerna.exchange.transport.certificate.CertificateAuthority;

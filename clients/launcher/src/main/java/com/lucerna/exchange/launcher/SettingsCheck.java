@@ -1,4 +1,4 @@
-package com.lucerna.exchange.launcher.provision;
+package com.lucerna.exchange.launcher;
 
 import com.lucerna.exchange.archive.ArchiveSettings;
 import com.lucerna.exchange.config.Deployment;
