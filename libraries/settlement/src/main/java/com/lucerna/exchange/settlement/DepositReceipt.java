@@ -26,6 +26,9 @@ public record DepositReceipt(long firstNumber, long precedingTotal, List<Entry> 
      */
     public record Page(long checkpointedNumber, List<DepositReceipt> receipts) {}
 
+    /** The answer to a returned receipt. The registry needs none that ends at or before {@code lastDepositNumber}. */
+    public record Acknowledgment(long lastDepositNumber) {}
+
     public DepositReceipt {
         entries = List.copyOf(entries);
     }

@@ -117,8 +117,8 @@ public final class HttpRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public void postDepositReceipt(DepositReceipt receipt) {
-        client.postResource("depositreceipts", receipt, Map.class);
+    public DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt) {
+        return client.postResource("depositreceipts", receipt, DepositReceipt.Acknowledgment.class);
     }
 
     @Override

@@ -67,7 +67,7 @@ public interface Registry {
     DepositReceipt.Page getDepositReceipts(long afterNumber);
 
     /** Presents a receipt. If the registry lacks its deposits, it restores them when the administrator accepts the loss. */
-    void postDepositReceipt(DepositReceipt receipt);
+    DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt);
 
     ClusterReceipt getClusterReceipt();
 

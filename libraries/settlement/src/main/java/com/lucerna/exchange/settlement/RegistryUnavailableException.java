@@ -2,6 +2,9 @@ package com.lucerna.exchange.settlement;
 
 /** The registry gave no answer. The request may have taken effect, and is safe to repeat. */
 public final class RegistryUnavailableException extends RegistryException {
+    /** The cause that a registry gives while a receipt proves that it has lost entries. */
+    public static final String LOST_ENTRIES = "both copies of the journal lack confirmed entries";
+
     private static final long serialVersionUID = 1L;
 
     public RegistryUnavailableException(String message) {
@@ -11,5 +14,9 @@ public final class RegistryUnavailableException extends RegistryException {
     public RegistryUnavailableException(String message, Throwable cause) {
         super(message + ": " + cause);
         initCause(cause);
+    }
+
+    public boolean hasLostEntries() {
+        return String.valueOf(getMessage()).contains(LOST_ENTRIES);
     }
 }

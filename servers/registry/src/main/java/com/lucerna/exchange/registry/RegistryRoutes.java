@@ -65,10 +65,7 @@ final class RegistryRoutes implements Routes {
             case "POST receipts" -> registry.renewReceipt(parseJson(body, JournalReceipt.class));
             case "GET depositreceipts" ->
                 registry.getDepositReceipts(parsePage(uri).after());
-            case "POST depositreceipts" -> {
-                registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
-                yield Map.of();
-            }
+            case "POST depositreceipts" -> registry.postDepositReceipt(parseJson(body, DepositReceipt.class));
             case "GET clusterreceipts" -> registry.getClusterReceipt();
             case "POST clusterreceipts" -> {
                 registry.postClusterReceipt(parseJson(body, ClusterReceipt.class));

@@ -152,11 +152,11 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
     }
 
     @Override
-    public void postDepositReceipt(DepositReceipt receipt) {
+    public DepositReceipt.Acknowledgment postDepositReceipt(DepositReceipt receipt) {
         checkCaughtUp();
-        tables.computeReadOnly(() -> {
+        return tables.computeReadOnly(() -> {
             depositReceipts.addReceipt(receipt);
-            return true;
+            return new DepositReceipt.Acknowledgment(ledger.getLastDepositNumber());
         });
     }
 
@@ -327,7 +327,7 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
 
     private void checkNoLoss() {
         if (receipts.findLostReceipt().isPresent()) {
-            throw new RegistryUnavailableException("both copies of the journal lack confirmed entries");
+            throw new RegistryUnavailableException(RegistryUnavailableException.LOST_ENTRIES);
         }
     }
 

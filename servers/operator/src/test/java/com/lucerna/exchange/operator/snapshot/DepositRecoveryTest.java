@@ -22,8 +22,10 @@ import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.settlement.Wallet;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -210,6 +213,43 @@ class DepositRecoveryTest {
         registry.acceptLoss();
 
         new ReceiptFile(registry, directory).renewReceipt();
+        assertThat(readDeposits()).isEqualTo(confirmed);
+    }
+
+    @Test
+    void returnsReceiptsOnlyAfterALossAndSkipsThoseThatTheRegistryHas() {
+        var postCount = new AtomicInteger();
+        var isTimingOut = new AtomicBoolean();
+        var counting = (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Registry.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("renewReceipt") && isTimingOut.getAndSet(false)) {
+                        throw new RegistryUnavailableException("the request timed out");
+                    }
+                    postCount.addAndGet(method.getName().equals("postDepositReceipt") ? 1 : 0);
+                    try {
+                        return method.invoke(registry, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+        var operator = new ReceiptFile(counting, directory);
+        for (int requestId = 1; requestId <= 12; requestId++) {
+            backupEntryCount = requestId == 11 ? copies.getFirst().getHead().entryCount() : backupEntryCount;
+            depositFunds(requestId, 1);
+            operator.renewReceipt();
+        }
+        List<Deposit> confirmed = readDeposits();
+
+        isTimingOut.set(true);
+        assertThatThrownBy(operator::renewReceipt).hasMessageContaining("timed out");
+        assertThat(postCount).hasValue(0);
+
+        registry.close();
+        copies.forEach(copy -> copy.truncateEntries(backupEntryCount));
+        startRegistry();
+        assertThatThrownBy(operator::renewReceipt).hasMessageContaining("lack confirmed entries");
+        assertThat(postCount).as("the first receipt and the two lost ones").hasValue(3);
+        registry.acceptLoss();
         assertThat(readDeposits()).isEqualTo(confirmed);
     }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps the deposits that no registered checkpoint covers, and the latest covered ones that a wallet has paid. The registry is their
@@ -60,9 +61,17 @@ final class DepositReceiptStore {
         }
     }
 
+    /** Returns the lost deposits to the registry, the oldest first. */
     void postReceipts() {
+        var registryNumber = new AtomicLong();
         try {
-            listFiles().forEach(each -> each.readReceipts(registry::postDepositReceipt));
+            listFiles()
+                    .forEach(each -> each.readReceipts(receipt -> {
+                        if (receipt.getLastNumber() > registryNumber.get()) {
+                            registryNumber.set(
+                                    registry.postDepositReceipt(receipt).lastDepositNumber());
+                        }
+                    }));
         } catch (RegistryRefusalException _) {
             // The registries of earlier releases take no deposit receipts.
         }

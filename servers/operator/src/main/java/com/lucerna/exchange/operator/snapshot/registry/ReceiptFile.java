@@ -22,7 +22,7 @@ public final class ReceiptFile {
     /** The names of an operator's receipt files start with this. They describe the registry, so a restore keeps them. */
     public static final String NAME_PREFIX = "registry-";
 
-    /** A registry that answers nothing gets the deposits again after this many renewals, because its disks may have changed. */
+    /** A registry that has lost entries gets the deposits again after this many renewals, because its disks may have changed. */
     private static final int FAILURES_PER_UPLOAD = 25;
 
     private final Registry registry;
@@ -84,6 +84,10 @@ public final class ReceiptFile {
             // The registry of release 0.1.0 issues no receipts.
             return earlier;
         } catch (RegistryUnavailableException e) {
+            if (!e.hasLostEntries()) {
+                failureCount = 0;
+                throw e;
+            }
             if (failureCount % FAILURES_PER_UPLOAD == 0) {
                 clusters.postReceipt();
                 deposits.postReceipts();
