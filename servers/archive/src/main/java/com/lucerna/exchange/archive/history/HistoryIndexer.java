@@ -171,12 +171,14 @@ public final class HistoryIndexer implements Agent {
     }
 
     private void startRun() {
+        store.verifyBase();
         OptionalLong truncatedPosition = log.findTruncatedPosition();
         if (truncatedPosition.isPresent()) {
             // A hole can follow the truncation, and a replay would then never reach the rows of the removed entries.
             if (readProgress().position() >= truncatedPosition.getAsLong()) {
                 LOGGER.warn("the index holds entries that the log has replaced; rebuilding it");
                 store.resetRows();
+                store.verifyBase();
             }
             log.clearTruncatedPosition(truncationCount);
         }
@@ -282,6 +284,7 @@ public final class HistoryIndexer implements Agent {
         Optional<RowKey> unfinishedGap = HistoryWriter.findUnfinishedGap(store);
         LOGGER.warn("the index holds replaced entries up to position={}; rebuilding it", progress.position());
         store.resetRows();
+        store.verifyBase();
         if (readProgress().equals(progress)
                 && HistoryWriter.findUnfinishedGap(store).equals(unfinishedGap)) {
             throw new IllegalStateException("the index checkpoint at position=" + progress.position()

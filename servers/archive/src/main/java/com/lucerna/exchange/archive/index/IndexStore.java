@@ -24,13 +24,15 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.TtlDB;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The index in RocksDB. It has no write-ahead log: a crash loses the latest whole batches, which the indexer derives
  * again. Thread-safe.
  */
 public final class IndexStore implements AutoCloseable {
-
+    private static final Logger LOGGER = LoggerFactory.getLogger(IndexStore.class);
     private static final long CACHE_BYTES = 256 << 20;
     private static final int BLOCK_BYTES = 16 << 10;
     private static final int BACKGROUND_JOB_COUNT = 8;
@@ -58,6 +60,8 @@ public final class IndexStore implements AutoCloseable {
 
     private TtlDB database;
     private volatile @Nullable String alarm;
+    private volatile @Nullable Path unverifiedBase;
+    private volatile boolean isBaseDamaged;
 
     private interface DatabaseAction {
         void runAction() throws IOException, RocksDBException;
@@ -103,17 +107,38 @@ public final class IndexStore implements AutoCloseable {
 
     private TtlDB openDatabase() throws IOException, RocksDBException {
         Optional<Path> base = checkpoints.findBase();
-        if (base.isPresent() && !Files.exists(databaseDirectory)) {
+        if (base.isPresent() && !Files.exists(databaseDirectory) && !isBaseDamaged) {
             try (RocksDB source = RocksDB.openReadOnly(options, base.get().toString())) {
                 copyDatabase(source, databaseDirectory);
+                unverifiedBase = base.get();
             } catch (RocksDBException e) {
-                throw new UserInputException(
-                        "cannot copy directory=" + base.get()
-                                + "; if it is damaged, replace it with another archive's: " + e.getMessage(),
-                        e);
+                reportUnusableBase(base.get(), e);
             }
         }
         return TtlDB.open(options, databaseDirectory.toString(), retentionSeconds, false);
+    }
+
+    /**
+     * Empties the index if it was just copied from a damaged checkpoint, whose files the copy links without reading them. That
+     * takes long, so the indexer calls this, and the start of the archive does not wait.
+     */
+    public void verifyBase() {
+        Path base = unverifiedBase;
+        if (base == null) {
+            return;
+        }
+        unverifiedBase = null;
+        try (RocksDB source = RocksDB.openReadOnly(options, base.toString())) {
+            source.verifyChecksum();
+        } catch (RocksDBException e) {
+            reportUnusableBase(base, e);
+            isBaseDamaged = true;
+            resetRows();
+        }
+    }
+
+    private static void reportUnusableBase(Path base, RocksDBException cause) {
+        LOGGER.warn("cannot use directory={}; rebuilding the index from the log alone: {}", base, cause.getMessage());
     }
 
     private static void copyDatabase(RocksDB source, Path target) throws RocksDBException {

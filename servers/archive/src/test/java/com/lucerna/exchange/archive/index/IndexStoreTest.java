@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,10 +29,7 @@ class IndexStoreTest {
             store.writeRows(new RowBatch(List.of(new Row(KEY, 1))));
             store.flushRows();
         }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("index/rows"), "*.sst");
-                FileChannel file = FileChannel.open(files.iterator().next(), StandardOpenOption.WRITE)) {
-            file.write(ByteBuffer.wrap(new byte[] {-1, -1, -1, -1}), 8);
-        }
+        damageTable(directory.resolve("index/rows"));
 
         try (IndexStore store = openStore()) {
             assertThat(store.findAlarm()).isEmpty();
@@ -47,7 +45,46 @@ class IndexStoreTest {
         }
     }
 
+    /** An empty index is rebuilt from the oldest snapshot. */
+    @ParameterizedTest
+    @ValueSource(strings = {"intact", "damaged table", "no manifest"})
+    void startsARebuildOnlyFromAnIntactCheckpoint(String condition) throws IOException {
+        try (IndexStore store = openStore()) {
+            store.writeRows(new RowBatch(List.of(new Row(KEY, 1))));
+            store.saveCheckpoint(7);
+        }
+        Path checkpoint = directory.resolve("checkpoints/rules-2-7");
+        switch (condition) {
+            case "damaged table" -> damageTable(checkpoint);
+            case "no manifest" -> Files.delete(checkpoint.resolve("CURRENT"));
+            default -> {}
+        }
+        IoUtil.delete(directory.resolve("index").toFile(), false);
+
+        try (IndexStore store = openStore(3)) {
+            store.verifyBase();
+
+            try (IndexView view = store.openView()) {
+                assertThat(view.findRow(KEY).isPresent()).isEqualTo(condition.equals("intact"));
+            }
+            assertThat(store.findAlarm()).isEmpty();
+        }
+        assertThat(checkpoint).isNotEmptyDirectory();
+    }
+
+    private static void damageTable(Path databaseDirectory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(databaseDirectory, "*.sst");
+                FileChannel file = FileChannel.open(files.iterator().next(), StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(new byte[] {-1, -1, -1, -1}), 8);
+        }
+    }
+
     private IndexStore openStore() throws IOException {
-        return new IndexStore(directory.resolve("index"), new IndexCheckpoints(directory.resolve("checkpoints"), 2), 0);
+        return openStore(2);
+    }
+
+    private IndexStore openStore(int rulesVersion) throws IOException {
+        return new IndexStore(
+                directory.resolve("index"), new IndexCheckpoints(directory.resolve("checkpoints"), rulesVersion), 0);
     }
 }
