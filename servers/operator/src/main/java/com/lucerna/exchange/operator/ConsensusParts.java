@@ -149,7 +149,8 @@ final class ConsensusParts {
                 coordinator::requestAbort,
                 candidates.getArchivePin()::declareArchivesLost,
                 clock.nanoTime());
-        candidateHealth = new CandidateHealth(spec, raft, replica, restorer, snapshots, logSpace, clock.nanoTime());
+        candidateHealth = new CandidateHealth(
+                spec, raft, replica, restorer, snapshots, logSpace, sequencer.getStateMemory(), clock.nanoTime());
         importer = spec.sourceCluster() == null
                 ? null
                 : new LogImporter(

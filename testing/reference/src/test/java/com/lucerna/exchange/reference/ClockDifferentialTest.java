@@ -74,7 +74,13 @@ final class ClockDifferentialTest {
                 int accountId = draws.pickElement(ACCOUNT_IDS);
                 if (draws.drawChance(0.15)) {
                     LoginOutputDecoder login = driver.logInKey(accountId, true);
-                    driver.executeInputs(Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false));
+                    driver.executeInputs(
+                            index % 2 == 0
+                                    ? Inputs.encodeDisconnect(login.sessionId(), login.connectionId(), false)
+                                    : Inputs.encodeTimedDisconnect(
+                                            login.sessionId(),
+                                            login.connectionId(),
+                                            driver.getTimeMs() + 1_000L * (index % 7 - 3)));
                     stepMs = advanceClocks(driver, draws, stepMs, 4_000);
                     driver.logInKey(accountId, false);
                 }

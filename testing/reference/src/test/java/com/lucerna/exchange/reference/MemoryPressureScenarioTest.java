@@ -12,6 +12,7 @@ import com.lucerna.exchange.reference.driver.EncodedMessage;
 import com.lucerna.exchange.reference.driver.Inputs;
 import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Output;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,24 @@ final class MemoryPressureScenarioTest extends ScenarioSupport {
                                 Commands.encodeCancel(4, ""),
                                 Commands.encodeWithdraw(1))))
                 .containsOnly(ResultCode.OK);
+    }
+
+    @Test
+    void reduceOnlyOrdersAreExemptOnlyForAPositionAndFourOfAKind() {
+        OrderRequest close = createOrder(Side.SELL, 1, 110);
+        close.isReduceOnly = true;
+        OrderRequest stop = createOrder(Side.BUY, 1, 90);
+        stop.isReduceOnly = true;
+        stop.triggerKind = TriggerKind.MARK_AT_OR_BELOW;
+        stop.triggerPriceTicks = convertToTicks(95);
+        assertThat(sendUnderPressure(A, List.of(stop.encodeCommand()))).containsOnly(ResultCode.LIMIT_EXCEEDED);
+
+        for (OrderRequest order : List.of(close, stop)) {
+            order.side = Side.SELL;
+            assertThat(sendUnderPressure(A, Collections.nCopies(4, order.encodeCommand())))
+                    .containsOnly(ResultCode.OK);
+            assertThat(sendUnderPressure(A, List.of(order.encodeCommand()))).containsOnly(ResultCode.LIMIT_EXCEEDED);
+        }
     }
 
     private List<ResultCode> sendUnderPressure(int accountId, List<EncodedMessage> commands) {

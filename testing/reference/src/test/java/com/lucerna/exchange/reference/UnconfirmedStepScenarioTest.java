@@ -198,6 +198,22 @@ final class UnconfirmedStepScenarioTest extends ScenarioSupport {
         assertThat(takeCancelReasons()).isEqualTo(isUndone ? List.of() : List.of(OrderReason.DISCONNECT));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, true", "3600000, true", "3600000, false"})
+    void disconnectWithATimeFromBeforeTheStepIsDecidedWithIt(long stepMs, boolean isUndone) {
+        LoginOutputDecoder login = driver.logInKey(A, true);
+        placeOrder(A, Side.BUY, 1, 100);
+        startStep(stepMs);
+        driver.executeInputs(
+                Inputs.encodeTimedDisconnect(login.sessionId(), login.connectionId(), driver.getTimeMs() - 80));
+        assertThat(sellAtOnce(1)).isZero();
+        driver.advanceTime(749);
+        driver.logInKey(A, true);
+        driver.setClockOffsets(0, 0);
+        driver.advanceTime(isUndone ? 0 : stepMs);
+        assertThat(describeBook()).isEqualTo(isUndone ? "1@100 |" : "|");
+    }
+
     @Test
     void disconnectDuringAStepCancelsOnTime() {
         startStep(HOUR_MS);

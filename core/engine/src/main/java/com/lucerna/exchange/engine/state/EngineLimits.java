@@ -26,6 +26,9 @@ public final class EngineLimits {
 
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
     public static final int MAX_UNTRIGGERED_ORDERS = 1_024;
+    /** Under memory pressure, the limit of both kinds for a position whose account has its reserved orders. */
+    public static final int MAX_PROTECTIVE_ORDERS = 4;
+
     public static final int MAX_SESSIONS_PER_KEY = 256;
     public static final int MAX_KEYS = 1 << 20;
     public static final int MAX_PRICE_LEVELS = (1 << 25) - 1;

@@ -132,6 +132,18 @@ public final class UnconfirmedStep {
         }
     }
 
+    /** Returns the size of the step if {@code durationMs} probably includes it, or else 0. */
+    public long findStepWithin(long durationMs) {
+        return durationMs >= getStepMs(global) / 2 ? getStepMs(global) : 0;
+    }
+
+    /** Makes a disconnect timer that has just been armed, if any, one that was armed before the step. */
+    public void backdateDisconnect(long session) {
+        if (SessionRecord.IS_TIMER_ARMED.get(session) != 0) {
+            state.timers.postponeDisconnectTimer(session, -getStepMs(global));
+        }
+    }
+
     /** Must follow the arming of the session's disconnect timer. */
     public void recordDisconnect(long session) {
         SessionRecord.STEP_STATE.set(session, isActive() ? ARMED_DURING_STEP : ARMED_BEFORE_STEP);

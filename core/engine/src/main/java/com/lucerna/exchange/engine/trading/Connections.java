@@ -85,8 +85,15 @@ final class Connections {
         if (session != NO_RECORD) {
             long latestMs = RuleClocks.getLatestMs(state.global);
             long delayMs = latestMs - Math.max(0, disconnect.timeMs());
+            // A gateway learns of a step of the clocks late, so its time may be from before the step.
+            long stepMs = delayMs > TOLERATED_DISCONNECT_DELAY_MS ? state.unconfirmedStep.findStepWithin(delayMs) : 0;
             markDisconnected(
-                    session, false, Math.max(delayMs, TOLERATED_DISCONNECT_DELAY_MS) - TOLERATED_DISCONNECT_DELAY_MS);
+                    session,
+                    false,
+                    Math.max(delayMs - stepMs, TOLERATED_DISCONNECT_DELAY_MS) - TOLERATED_DISCONNECT_DELAY_MS);
+            if (stepMs > 0) {
+                state.unconfirmedStep.backdateDisconnect(session);
+            }
         }
     }
 

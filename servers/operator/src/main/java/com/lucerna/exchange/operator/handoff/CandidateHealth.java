@@ -4,6 +4,7 @@ import com.lucerna.exchange.consensus.RaftNode;
 import com.lucerna.exchange.operator.replica.Replica;
 import com.lucerna.exchange.operator.replica.StateRestorer;
 import com.lucerna.exchange.operator.sequencer.LogSpace;
+import com.lucerna.exchange.operator.sequencer.StateMemory;
 import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSpec;
 import com.lucerna.exchange.operator.state.HandoffPhase;
@@ -30,6 +31,7 @@ public final class CandidateHealth {
     private final StateRestorer restorer;
     private final SnapshotService snapshots;
     private final LogSpace logSpace;
+    private final StateMemory memory;
     private final int[] peerMasks;
     private long sourcePosition;
     private long lastSourceProgressNs;
@@ -42,6 +44,7 @@ public final class CandidateHealth {
             StateRestorer restorer,
             SnapshotService snapshots,
             LogSpace logSpace,
+            StateMemory memory,
             long nowNs) {
         this.spec = spec;
         this.raft = raft;
@@ -49,6 +52,7 @@ public final class CandidateHealth {
         this.restorer = restorer;
         this.snapshots = snapshots;
         this.logSpace = logSpace;
+        this.memory = memory;
         peerMasks = new int[spec.getOperatorCount()];
         Arrays.fill(peerMasks, ReadinessDefect.NO_STATE.bit);
         lastSourceProgressNs = nowNs;
@@ -92,6 +96,7 @@ public final class CandidateHealth {
         return ReadinessDefect.NO_STATE.toMask(!replica.isLoaded() || !raft.isRecovered())
                 | ReadinessDefect.DIVERGED.toMask(hasDiverged())
                 | ReadinessDefect.LOG_SPACE.toMask(logSpace.isTooSmallForTakeover())
+                | ReadinessDefect.STATE_MEMORY.toMask(memory.hasPressure())
                 | ReadinessDefect.SNAPSHOT_VOLUME.toMask(!snapshots.canSaveSnapshot());
     }
 

@@ -6,7 +6,8 @@ public enum ReadinessDefect {
     DIVERGED(2, "has diverged"),
     LOG_SPACE(4, "is short of log space"),
     SNAPSHOT_VOLUME(8, "cannot save a snapshot"),
-    IMPORT_STALLED(16, "hears of no new entry of the old cluster");
+    IMPORT_STALLED(16, "hears of no new entry of the old cluster"),
+    STATE_MEMORY(32, "would refuse orders, because its state is above 75% of max_state_bytes");
 
     final int bit;
     final String description;

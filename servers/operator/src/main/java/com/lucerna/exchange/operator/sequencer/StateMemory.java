@@ -28,7 +28,7 @@ public final class StateMemory {
     }
 
     /** Returns whether accounts with many open orders get no more, so that the rest of the memory serves the others. */
-    boolean hasPressure() {
+    public boolean hasPressure() {
         return usedBytesSupplier.getAsLong() >= limitBytes / 100 * PRESSURE_PERCENT;
     }
 

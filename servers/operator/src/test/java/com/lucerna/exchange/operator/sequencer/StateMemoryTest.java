@@ -2,7 +2,13 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.consensus.RaftLog;
+import com.lucerna.exchange.consensus.RaftNode;
+import com.lucerna.exchange.engine.Engine;
+import com.lucerna.exchange.operator.handoff.CandidateHealth;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
+import com.lucerna.exchange.operator.replica.StateRestorer;
+import com.lucerna.exchange.operator.service.SnapshotService;
 import com.lucerna.exchange.operator.settings.OperatorSettings;
 import com.lucerna.exchange.protocol.MessageListWriter;
 import com.lucerna.exchange.protocol.sbe.Admission;
@@ -10,6 +16,7 @@ import com.lucerna.exchange.protocol.sbe.DepositInputEncoder;
 import com.lucerna.exchange.protocol.sbe.MemoryPressureInputDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +46,38 @@ class StateMemoryTest {
         createAccounts(200);
         assertThat(fixture.sequencer.getAdmission(fixture.nowNs)).isEqualTo(Admission.RISK_REDUCING_ONLY);
         assertThat(listAlarms()).singleElement().asString().contains("all new orders");
+    }
+
+    @Test
+    void stateUnderPressureKeepsANewClusterFromBeingReady() {
+        RaftNode raft = LeaderFixture.createStub(RaftNode.class, Map.of("isRecovered", _ -> true));
+        SnapshotService snapshots = LeaderFixture.createStub(
+                SnapshotService.class, Map.of("hasDivergenceEvidence", _ -> false, "canSaveSnapshot", _ -> true));
+        var restorer = new StateRestorer(
+                fixture.spec,
+                raft,
+                LeaderFixture.createStub(RaftLog.class, Map.of()),
+                fixture.replica,
+                snapshots,
+                () -> LeaderFixture.createStub(Engine.class, Map.of()),
+                engine -> engine,
+                _ -> false);
+        var health = new CandidateHealth(
+                fixture.spec,
+                raft,
+                fixture.replica,
+                restorer,
+                snapshots,
+                new LogSpace(() -> 1L << 33, () -> 1L << 33, 1L << 33),
+                fixture.sequencer.getStateMemory(),
+                fixture.nowNs);
+        health.recordPeerMask(1, 0);
+        health.recordPeerMask(2, 0);
+        createAccounts(600);
+        assertThat(health.listBlockingDefects()).isEmpty();
+
+        createAccounts(150);
+        assertThat(health.listBlockingDefects()).singleElement().asString().contains("id=0", "max_state_bytes");
     }
 
     @Test

@@ -140,7 +140,12 @@ final class OrderEntry {
             long untriggeredCount = order.account.openOrders.values().stream()
                     .filter(other -> other.market.id == order.market.id && other.status == OrderStatus.UNTRIGGERED)
                     .count();
-            require(untriggeredCount < MAX_UNTRIGGERED_ORDERS && hasMemory(order), ResultCode.LIMIT_EXCEEDED);
+            boolean isProtective = order.isReduceOnly
+                    && untriggeredCount < 4
+                    && order.account.getPosition(order.market).getReducibleLots(order.side) > 0;
+            require(
+                    untriggeredCount < MAX_UNTRIGGERED_ORDERS && (isProtective || hasMemory(order)),
+                    ResultCode.LIMIT_EXCEEDED);
             require(order.account.computeEquity() > 0, ResultCode.INSUFFICIENT_MARGIN);
         }
     }
@@ -160,7 +165,9 @@ final class OrderEntry {
                     .findRestingOrders(market)
                     .filter(resting -> resting.isReduceOnly)
                     .count();
-            require(!order.canRest() || restingCount < MAX_RESTING_REDUCE_ONLY_ORDERS, ResultCode.LIMIT_EXCEEDED);
+            require(
+                    !order.canRest() || restingCount < (hasMemory(order) ? MAX_RESTING_REDUCE_ONLY_ORDERS : 4),
+                    ResultCode.LIMIT_EXCEEDED);
         }
         checkAddedRisk(order, priceTicks, quantityLots);
         require(
@@ -188,7 +195,7 @@ final class OrderEntry {
                     ResultCode.LIMIT_EXCEEDED);
         }
         require(
-                !order.canRest() || (hasRoomForLevel(order, priceTicks) && hasMemory(order)),
+                !order.canRest() || (hasRoomForLevel(order, priceTicks) && (order.isReduceOnly || hasMemory(order))),
                 ResultCode.LIMIT_EXCEEDED);
         if (order.isPostOnly || market.mode == MarketMode.POST_ONLY) {
             require(
@@ -215,7 +222,7 @@ final class OrderEntry {
     }
 
     private boolean hasMemory(Order order) {
-        return !state.hasMemoryPressure || order.isReduceOnly || order.account.openOrders.size() < 16;
+        return !state.hasMemoryPressure || order.account.openOrders.size() < 16;
     }
 
     private boolean hasFewerLevelsThan(int levelCount) {

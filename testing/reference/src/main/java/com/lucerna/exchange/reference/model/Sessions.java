@@ -125,9 +125,13 @@ final class Sessions {
 
     void handleDisconnect(TimedDisconnectInputDecoder input) {
         long delayMs = state.latestMs - Math.clamp(input.timeMs(), 0, state.latestMs);
-        findConnectedSession(input.sessionId(), input.connectionId())
-                .ifPresent(session ->
-                        disconnectSession(session, false, Math.clamp(delayMs - 1_000, 0, state.disconnectGraceMs)));
+        long stepMs = delayMs > 1_000 && delayMs >= state.unconfirmedStep.stepMs / 2 ? state.unconfirmedStep.stepMs : 0;
+        findConnectedSession(input.sessionId(), input.connectionId()).ifPresent(session -> {
+            disconnectSession(session, false, Math.clamp(delayMs - stepMs - 1_000, 0, state.disconnectGraceMs));
+            if (stepMs > 0) {
+                state.unconfirmedStep.backdateTimer(new ExchangeState.TimerId(true, session.id, 0));
+            }
+        });
     }
 
     void endSessions(Predicate<Session> filter, SessionEndReason reason) {

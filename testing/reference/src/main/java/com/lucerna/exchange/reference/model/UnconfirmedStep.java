@@ -66,6 +66,11 @@ final class UnconfirmedStep {
         }
     }
 
+    void backdateTimer(ExchangeState.TimerId timerId) {
+        state.timerDeadlinesMs.computeIfPresent(timerId, (_, deadlineMs) -> deadlineMs - stepMs);
+        armedTimers.remove(timerId);
+    }
+
     void recordArming(ExchangeState.TimerId timerId) {
         if (stepMs > 0) {
             armedTimers.add(timerId);

@@ -75,8 +75,11 @@ public final class EntryChecks {
         if (!state.hasRules(RulesVersion.V3)) {
             return ResultCode.OK;
         }
-        if (PositionRecord.UNTRIGGERED_COUNT.get(position) >= EngineLimits.MAX_UNTRIGGERED_ORDERS
-                || exceedsMemory(request)) {
+        int untriggeredCount = PositionRecord.UNTRIGGERED_COUNT.get(position);
+        boolean isProtective = request.hasAttribute(OrderRecord.REDUCE_ONLY)
+                && Sides.getReducibleLots(PositionRecord.LOTS.get(position), request.getSide()) > 0
+                && untriggeredCount < EngineLimits.MAX_PROTECTIVE_ORDERS;
+        if (untriggeredCount >= EngineLimits.MAX_UNTRIGGERED_ORDERS || (exceedsMemory(request) && !isProtective)) {
             return ResultCode.LIMIT_EXCEEDED;
         }
         return margin.hasPositiveEquity(accounts.getAccount(request.accountId))
@@ -87,11 +90,11 @@ public final class EntryChecks {
     /** It applies to existing levels too, or an account could keep open the levels that a smaller one opens for it. */
     private boolean exceedsReservedOrders(OrderRequest request) {
         return (markets.areSharedLevelsUsed() && state.hasRules(RulesVersion.V4) && hasReservedOrders(request))
-                || exceedsMemory(request);
+                || (exceedsMemory(request) && !request.hasAttribute(OrderRecord.REDUCE_ONLY));
     }
 
     private boolean exceedsMemory(OrderRequest request) {
-        return state.hasMemoryPressure && !request.hasAttribute(OrderRecord.REDUCE_ONLY) && hasReservedOrders(request);
+        return state.hasMemoryPressure && hasReservedOrders(request);
     }
 
     private boolean hasReservedOrders(OrderRequest request) {
@@ -128,8 +131,9 @@ public final class EntryChecks {
         for (; order != NO_RECORD; order = state.openOrders.findNextReduceOnly(order)) {
             restingCount++;
         }
-        boolean isOverLimit =
-                OrderRecord.canRest(request.attributes) && restingCount >= EngineLimits.MAX_REDUCE_ONLY_ORDERS;
+        int maxCount =
+                exceedsMemory(request) ? EngineLimits.MAX_PROTECTIVE_ORDERS : EngineLimits.MAX_REDUCE_ONLY_ORDERS;
+        boolean isOverLimit = OrderRecord.canRest(request.attributes) && restingCount >= maxCount;
         return isOverLimit ? ResultCode.LIMIT_EXCEEDED : ResultCode.OK;
     }
 
