@@ -66,6 +66,20 @@ public final class ArchivePin {
         }
     }
 
+    /**
+     * Notes the entry before the end of a loaded snapshot. An exhausted log may have no entry after that end, and then no
+     * report would release a later sample.
+     */
+    void sampleSnapshot(long endedEpoch, long endPosition, long endIndex, long nowNs) {
+        Sample last = samples.peekLast();
+        if (isEnabled
+                && samples.size() < MAX_SAMPLE_COUNT
+                && endIndex - 1 > releasedIndex
+                && (last == null || last.position() < endPosition - 1)) {
+            samples.addLast(new Sample(endedEpoch, endPosition - 1, endIndex - 1, nowNs));
+        }
+    }
+
     /** Returns whether the archives still need entries of {@code epoch} or earlier. */
     boolean isPinning(long epoch) {
         return isEnabled && !isDeclaredLost && neededEpoch <= epoch;

@@ -69,6 +69,7 @@ public final class CandidateLinks extends FrameListener {
     private final ArchiveReportDecoder archiveReportDecoder = new ArchiveReportDecoder();
     private final ArchivePin archivePin = new ArchivePin();
     private int activeSuccessor;
+    private long sampledBaseEpoch;
     private long noticeTerm;
     private long noticeIndex;
     private @Nullable CandidateProgress witnessReport;
@@ -85,6 +86,10 @@ public final class CandidateLinks extends FrameListener {
     /** Sends entries and status, flushes, and closes silent links. Without {@code isRecovered} it offers no entries. */
     public int serveCandidates(long nowNs, boolean isRecovered, boolean isLeader, boolean isHandoffUnderWay) {
         ClusterState state = replica.getSubmittedState();
+        if (replica.getBaseEpoch() != sampledBaseEpoch) {
+            sampledBaseEpoch = replica.getBaseEpoch();
+            archivePin.sampleSnapshot(sampledBaseEpoch, replica.getBasePosition(), replica.getBaseIndex(), nowNs);
+        }
         archivePin.sampleState(state.getEpoch(), state.getPosition(), executionProgress.getVerifiedIndex(), nowNs);
         archivePin.recordBaseIndex(log.getBaseIndex());
         int workCount = 0;

@@ -42,6 +42,7 @@ public final class Replica {
 
     private long baseEpoch;
     private long basePosition;
+    private long baseIndex;
     /** The next entry to submit, if it must wait for its commit. */
     private long commitRequiredIndex;
 
@@ -88,6 +89,7 @@ public final class Replica {
         boolean isAlignedWithLog = restored.address().generation() == generation;
         long index = isAlignedWithLog ? restored.address().index() : 0;
         long term = isAlignedWithLog ? restored.address().term() : 0;
+        baseIndex = index;
         epochMeter.startEpoch(submittedState, index);
         progress.resetTo(
                 term, index, basePosition, submittedState.getTimeMs(), isAlignedWithLog ? index : logBaseIndex);
@@ -192,7 +194,12 @@ public final class Replica {
         return baseEpoch;
     }
 
-    long getBasePosition() {
+    /** Returns the log index of that snapshot, or 0 if it is of the source cluster. */
+    public long getBaseIndex() {
+        return baseIndex;
+    }
+
+    public long getBasePosition() {
         return basePosition;
     }
 

@@ -114,6 +114,35 @@ class ArchiveOutageTest {
         });
     }
 
+    /** An exhausted log takes only epoch ends, so the snapshot that the operators load has its last position. */
+    @Test
+    void archiveFreesAnExhaustedLogAfterARestart() {
+        assertPasses(3, 4_000, simulation -> {
+            simulation.waitUntilHealthy();
+            List<OperatorServer> operators = simulation.getActiveCluster().getOperators();
+            operators.forEach(OperatorServer::expectArchive);
+            Runnable repair = Scripts.injectOnAll(simulation, operator -> operator.limitLogSpace(0));
+            simulation.waitUntil(
+                    "a checkpoint",
+                    () -> simulation
+                            .getActiveCluster()
+                            .matchesAllReports(report -> report.snapshots().registeredEpoch() > 0));
+            Scripts.injectOnAll(simulation, OperatorServer::kill).run();
+            simulation.waitUntil("the start", () -> {
+                operators.forEach(OperatorServer::expectArchive);
+                return simulation.getActiveCluster().matchesAllReports(report -> report.hasRecovered());
+            });
+            simulation.runForMs(500);
+            long baseIndex = readBaseIndex(simulation);
+
+            operators.forEach(OperatorServer::reportArchivedLog);
+            simulation.runForMs(500);
+
+            assertThat(readBaseIndex(simulation)).isGreaterThan(baseIndex);
+            repair.run();
+        });
+    }
+
     private static long readBaseIndex(Simulation simulation) {
         return Scripts.getLeader(simulation).createReport().log().baseIndex();
     }
