@@ -15,4 +15,5 @@ which repairs an index that an earlier release rebuilt.
 
 **Cost.** None.
 
-**Test.** `ScriptedHistoryTest.rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2`.
+**Test.** `ScriptedHistoryTest.rebuildsTheNotionalOfAnOrderFilledUnderRulesVersion2`. The tester's script stops at its set-up, because an
+exchange goes back only one rules version at a time. A copy that goes through version 3 first gave the right notional after 3 of 3 rebuilds.

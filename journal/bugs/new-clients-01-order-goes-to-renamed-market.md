@@ -22,3 +22,4 @@ symbol. Two small reads a second for each gateway. Until the upgrade to version 
 
 **Test.** `ParameterChangeScenarioTest.symbolKeepsItsMarket` for the rules. `MarketChangeTest.placesAnOrderInTheMarketThatNowHasTheSymbol` for the older
 rules; it now waits for the periodic read. `prefersTheSymbolInTheSameCase` is beside it. The tester's script stops at the refused rename under version 4.
+A copy that first goes back to version 3 found the order in the right market, 2 s after the rename.
