@@ -21,4 +21,4 @@ remaining operators refused each other, that it counted an operator that still r
 **Cost.** An installation out of order exits with 1 and must be repeated. `PeerStatus` has one more field. For an operator of an earlier release the check only warns.
 
 **Tests.** `AdministratorCommandTest.refusesARestartThatLeavesNoConnectedMajority` and `PartialFailureTest.peersAreNoMajorityWithoutALinkBetweenThemOrWhileOneRecovers`.
-They replace an expected failure in `BundleTest`, which asked that a host trust a key before its own installation.
+`install.test.js` runs the script. They replace an expected failure in `BundleTest`, which asked that a host trust a key before its own installation.
