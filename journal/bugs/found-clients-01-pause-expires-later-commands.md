@@ -1,6 +1,6 @@
 # found-clients-01: after a pause of the client, later commands expire for seconds
 
-State: fixed.
+State: open.
 
 Found by an independent model tester.
 
@@ -19,3 +19,7 @@ With that alone, one command still expired in one of three runs. A submit used t
 has only the first correction.
 
 **Test.** `LogTimeTest`.
+
+**What remains.** A second independent model tester paused a client with a lifetime of 500 ms. After 2 s the first command expired, and after 7 s those of the next 3.5 s did. A heartbeat
+can be read one duty cycle after the pause, where it looks punctual, and an expiry undoes only the last sample. A listener that is seconds behind its events has the same effect.
+`LogTimeTest.expiredResultCorrectsItAfterTwoDelayedHeartbeats` is the expected failure.

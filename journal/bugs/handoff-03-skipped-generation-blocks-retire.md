@@ -1,3 +1,4 @@
+# handoff-03: A false warning of data loss blocks `upgrade retire`
 
 State: fixed.
 

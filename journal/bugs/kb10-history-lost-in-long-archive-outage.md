@@ -1,3 +1,4 @@
+# kb10: history is lost for good while all archives are down
 
 State: fixed.
 

@@ -2,7 +2,7 @@
 
 State: open.
 
-It is fixed for `MARKET` and `ACCOUNT`, and remains for `FILLS`, the administrator's feed.
+It is fixed for `MARKET`, and remains for `ACCOUNT` and for `FILLS`, the administrator's feed.
 
 Known from the load tests, which had marked gaps at 600,000 requests a second.
 
@@ -17,6 +17,10 @@ and then joins the live subscribers. Meanwhile the link claims no position. If t
 A gateway or relay pauses a replay whose reader has 8 MiB unread, and requests the rest later. No message changes.
 
 On real processes, eight fast and slow readers at the first and the last of four gateways each replayed all 716,802 events of a market or an account, with no gap and no reconnect.
+
+**Why `ACCOUNT` stays open.** The fix covered it at first, and was undone for it. That feed shares the trading connection. An independent model tester replayed 400,000 events to a slow listener:
+results and heartbeats waited behind them, a cancel expired, and the session dropped its gateway. After a gap, `watchAccount` reads the archive in pages, which delays nothing.
+`FeedAgentTest.answersALongReplayOfAnAccountWithAGap` holds that.
 
 **Why `FILLS` stays open.** A shard resumes the fills by input position, which only the claim of a whole link advances, and it moves a subscriber to the live link at the first claim. A paused
 replay of fills would restart from its beginning each time. That needs a position for each stream in the link's protocol, which was not attempted. The archive has all fills.

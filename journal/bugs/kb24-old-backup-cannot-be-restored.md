@@ -1,3 +1,4 @@
+# kb24-old-backup: a backup cannot be restored once a later checkpoint is registered
 
 State: open.
 

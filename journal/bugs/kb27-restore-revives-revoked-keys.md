@@ -1,3 +1,4 @@
+# kb27: A restore makes revoked keys valid again
 
 State: fixed.
 

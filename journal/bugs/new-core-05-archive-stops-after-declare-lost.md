@@ -1,3 +1,4 @@
+# new-core-05: the archive stores nothing after declare-lost with a rolled-back log
 
 State: fixed.
 

@@ -1,3 +1,4 @@
+# new-core-06: declare-lost refuses after a restore from an operator or a backup
 
 State: fixed.
 

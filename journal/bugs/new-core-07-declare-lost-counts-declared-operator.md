@@ -1,3 +1,4 @@
+# new-core-07: declare-lost accepts the snapshot of the operator that it declares lost
 
 State: fixed.
 

@@ -1,3 +1,4 @@
+# new-ops-10: the old cluster cannot be retired after a restore in the new cluster's first epoch
 
 State: fixed.
 

@@ -1,3 +1,4 @@
+# new-registry-06: accepting a loss creates money for a claim or funding that was deposited
 
 State: fixed.
 

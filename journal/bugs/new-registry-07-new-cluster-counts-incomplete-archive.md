@@ -1,3 +1,4 @@
+# new-registry-07: after an upgrade the new cluster counts an incomplete archive
 
 State: fixed.
 

@@ -2,6 +2,7 @@ package com.lucerna.exchange.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
@@ -51,6 +52,17 @@ final class LogTimeTest {
         deliverExpiry(1);
 
         assertThat(measureErrorMs()).isBetween(-60_002L, -59_998L);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-clients-01", message = "the error after two late heartbeats")
+    void expiredResultCorrectsItAfterTwoDelayedHeartbeats() {
+        deliverHeartbeat(fixture.getNowMs() - 6_500);
+        deliverHeartbeat(fixture.getNowMs() - 1_500);
+
+        deliverExpiry(1);
+
+        assertThat(measureErrorMs()).as("the error after two late heartbeats").isBetween(-2L, 0L);
     }
 
     private void deliverHeartbeat(long timeMs) {

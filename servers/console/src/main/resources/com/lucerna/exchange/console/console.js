@@ -171,7 +171,10 @@ function renderCheckpoints(certificates) {
 
 /** @param {{mark?: string, mode?: string, asks?: any[], bids?: any[], trades?: any[], tradesStartTimeMs?: number}} view */
 function renderMarket({ mark, mode, asks = [], bids = [], trades = [], tradesStartTimeMs }) {
-  setText(getElement("trades-start"), tradesStartTimeMs ? `Trades since ${formatTime(tradesStartTimeMs)}` : "Latest trades");
+  setText(
+    getElement("trades-start"),
+    tradesStartTimeMs ? `Trades since ${formatTime(tradesStartTimeMs)}` : "Latest trades",
+  );
   setText(getElement("mark"), mark && `mark ${mark}, ${mode}`);
   renderRows("book", [
     ...asks.toReversed().map(({ price, quantity }) => ({ cells: ["ask", price, quantity], className: "bad" })),

@@ -86,7 +86,10 @@ final class StreamRouter {
                         isFills && fromSequence > 0 ? fromSequence - 1 : afterPosition,
                         replayAddresses);
         // A gateway resumes the fills from the positions of whole links, which a long replay does not report.
-        isComplete &= !isFills || replayAddresses.isEmpty() || replayAddresses.getLong(0) == stream.lastAddress;
+        // An account's replay would delay the results on its trading connection, and the archive serves it in pages.
+        isComplete &= kind == StreamKind.MARKET
+                || replayAddresses.isEmpty()
+                || replayAddresses.getLong(0) == stream.lastAddress;
         int replayCount = isComplete ? replayAddresses.size() : 0;
         long nextSequence = stream.lastAddress == Stream.NO_RECORD ? 0 : stream.lastSequence + 1;
         long completePosition = position;

@@ -62,6 +62,7 @@ class FeedAgentTest {
             new Metrics());
     private long sequence;
     private int templateId;
+    private int route = OutputRecord.ROUTE_MARKET;
 
     @BeforeEach
     void startListening() {
@@ -154,6 +155,25 @@ class FeedAgentTest {
         assertThat(subscriber.hasGap)
                 .as("a gap in fills that the history holds")
                 .isFalse();
+    }
+
+    /** It shares the trading connection, where a long replay would delay every result and heartbeat. */
+    @Test
+    void answersALongReplayOfAnAccountWithAGap() {
+        route = OutputRecord.ROUTE_ACCOUNT;
+        releaseSlots(10, RECORD_COUNT);
+        publishAllSlots();
+        var subscriber = new Subscriber();
+        sendFrame(
+                openLink(subscriber),
+                copyMessage(writer.begin(new StreamSubscribeEncoder()).stream(StreamKind.ACCOUNT)
+                        .key(MARKET_ID)
+                        .fromSequence(1)
+                        .afterPosition(0)));
+        agent.doWork();
+        gateway.poll();
+
+        assertThat(subscriber.hasGap).isTrue();
     }
 
     private void publishAllSlots() {
@@ -250,7 +270,7 @@ class FeedAgentTest {
             slot.putInput(header, 0, header.capacity());
             OutputBuffer output = slot.getOutput();
             for (int index = 0; index < recordsPerSlot; index++) {
-                int offset = output.appendRecord(OutputRecord.ROUTE_MARKET, MARKET_ID, messageLength);
+                int offset = output.appendRecord(route, MARKET_ID, messageLength);
                 output.getBuffer().putByte(offset + MessageHeaderDecoder.templateIdEncodingOffset(), (byte) templateId);
                 output.getBuffer().putLong(offset + Messages.HEADER_BYTES, ++sequence);
             }
