@@ -131,10 +131,11 @@ public final class OrderPort extends FrameListener {
         boolean isNewLeader = latest.role() != status.role();
         status = latest;
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
+        watchdog.recordProgress(sequencer.getStallNs(nowNs), nowNs);
         // The time in which this operator did not read does not count as the silence of a shard.
         watchdog.recordFrames(hasPaused || isReadingPaused, sequencer.isAccepting() || raft.hasLiveLeader(), nowNs);
         watchdog.recordService(sequencer.isAccepting() && !isNewLeader, latest.admission() != Admission.NONE, nowNs);
-        sequencer.setOutageMs(watchdog.getOutageMs(nowNs));
+        sequencer.setOutageMs(watchdog.updateOutageMs(nowNs));
         for (Shard shard : shards) {
             checkShard(shard, nowNs);
             if (isNewLeader) {

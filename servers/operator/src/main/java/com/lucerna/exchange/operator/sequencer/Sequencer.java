@@ -142,6 +142,10 @@ public final class Sequencer {
         outageMs = durationMs;
     }
 
+    long getStallNs(long nowNs) {
+        return isAccepting ? appender.getStallNs(nowNs) : 0;
+    }
+
     /** Returns the rules version under which accepted inputs execute, or 0 if none is accepted. */
     int getRulesVersion() {
         return isAccepting ? appender.getProjectedState().getRulesVersion() : 0;

@@ -11,6 +11,7 @@ import com.lucerna.exchange.protocol.sbe.Admission;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.protocol.sbe.OutageInputDecoder;
 import com.lucerna.exchange.protocol.sbe.ShardLostInputDecoder;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,33 @@ class ShardLossTest {
             runWithSilentShard(OperatorRole.LEADER, 500);
             assertThat(hasInput(fixture.getLastEntry(), OutageInputDecoder.TEMPLATE_ID))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void pauseOfTheLeaderDoesNotEndTheOutageOfItsSilentShards() {
+        runWithSilentShard(OperatorRole.LEADER, 2_500);
+        fixture.nowNs += TimeUnit.SECONDS.toNanos(1);
+        runWithSilentShard(OperatorRole.LEADER, STEP_MS);
+        assertThat(fixture.getLastEntry().getTimeMs()).isEqualTo(fixture.getTimeMs());
+        assertThat(hasInput(fixture.getLastEntry(), OutageInputDecoder.TEMPLATE_ID))
+                .isTrue();
+    }
+
+    @Test
+    void outageEndsOnlyWhenAShardIsHeardAndTheLogAdvances() {
+        var shard = new Shard(0);
+        var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
+        long stepNs = TimeUnit.MILLISECONDS.toNanos(STEP_MS);
+        for (int step = 1; step <= 40; step++) {
+            // The shard returns at step 20, and the log is stalled from step 18 to step 30.
+            shard.isHeard = step >= 20;
+            watchdog.recordProgress(step >= 18 && step < 30 ? (step - 17) * stepNs + 1 : 0, step * stepNs);
+            watchdog.recordFrames(false, true, step * stepNs);
+            watchdog.recordService(true, true, step * stepNs);
+            assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
+                    .as("outage at step=%d", step)
+                    .isEqualTo(step > 14 && step < 30);
         }
     }
 
