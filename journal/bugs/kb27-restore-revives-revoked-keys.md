@@ -1,6 +1,9 @@
 # kb27: A restore makes revoked keys valid again
 
-State: fixed.
+State: open.
+
+A revocation that never reached the registry is still lost in a restore, as the expected failure
+`AdministratorCommandTest.keyRevokedDuringARegistryOutageStaysRevokedAfterARestore` shows.
 
 **Found by** the project itself, and listed as a limit in the manual.
 

@@ -1,6 +1,9 @@
 # new-clients-01: a REST order goes to the wrong market after its symbol has moved
 
-State: fixed.
+State: open.
+
+Under rules versions 2 and 3 an order still goes to the renamed market until the catalog's next read, as the expected failure
+`MarketChangeTest.placesAnOrderInTheMarketThatNowHasTheSymbolUnderRulesVersion3` shows.
 
 Found by an independent model tester, on real processes.
 

@@ -1,6 +1,9 @@
 # new-registry-07: after an upgrade the new cluster counts an incomplete archive
 
-State: fixed.
+State: open.
+
+A source cluster of an earlier release sends no coverage, so its successor still counts an incomplete archive, as the expected failure
+`ArchivePinTest.newOperatorWaitsForTheCompleteArchiveAfterAnEarlierRelease` shows.
 
 An independent model tester started the only archive without its volume, and upgraded. The new cluster pruned on that archive's reports, and an
 acknowledged fill was missing from the history once the volume was back. It is the remainder of

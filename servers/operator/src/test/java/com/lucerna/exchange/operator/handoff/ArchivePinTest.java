@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -175,6 +176,21 @@ class ArchivePinTest {
 
         assertThat(pin.isPinning(2)).as("the pin of a new operator").isTrue();
         assertThat(pin.getPrunableIndex()).isZero();
+    }
+
+    /** Another archive holds position 1, but a source cluster of an earlier release sends no coverage. */
+    @Test
+    @ExpectedFailure(bug = "new-registry-07", message = "the pin of a new operator without inherited coverage")
+    void newOperatorWaitsForTheCompleteArchiveAfterAnEarlierRelease(@TempDir Path directory) {
+        new ArchiveExpectation(pin, directory, () -> true).updatePin();
+        pin.sampleState(2, 20, 20, 0);
+        pin.sampleState(9, 90, 90, SECOND_NS);
+
+        pin.recordReport(100, 80, 80);
+
+        assertThat(pin.isPinning(2))
+                .as("the pin of a new operator without inherited coverage")
+                .isTrue();
     }
 
     @Test

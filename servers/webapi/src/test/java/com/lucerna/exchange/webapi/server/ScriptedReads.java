@@ -6,9 +6,14 @@ import com.lucerna.exchange.protocol.sbe.ReadDecoder;
 import com.lucerna.exchange.protocol.sbe.ReadReplyEncoder;
 import com.lucerna.exchange.transport.Link;
 import com.lucerna.exchange.transport.LinkListener;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Answers the queries for which a test has set a handler, and passes every other frame to the shard. */
@@ -18,10 +23,24 @@ final class ScriptedReads implements LinkListener {
     }
 
     final Map<Short, QueryHandler> handlersByTemplateId = new ConcurrentHashMap<>();
+    private final Set<Short> deferredTemplateIds = new HashSet<>();
+    private final List<Runnable> deferredReads = new ArrayList<>();
     private final LinkListener shard;
 
     ScriptedReads(LinkListener shard) {
         this.shard = shard;
+    }
+
+    /** Queues the reads with a query of {@code templateId} until {@link #resumeReads}. Call it on the shard's thread. */
+    void deferReads(short templateId) {
+        deferredTemplateIds.add(templateId);
+    }
+
+    /** Answers the queued reads and defers no more. Call it on the shard's thread. */
+    void resumeReads() {
+        deferredTemplateIds.clear();
+        deferredReads.forEach(Runnable::run);
+        deferredReads.clear();
     }
 
     @Override
@@ -32,14 +51,22 @@ final class ScriptedReads implements LinkListener {
     @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) != ReadDecoder.TEMPLATE_ID
-                || !answerRead(link, Messages.wrapDecoder(new ReadDecoder(), buffer, offset))) {
+                || !handleRead(link, buffer, offset, length)) {
             shard.onFrame(link, buffer, offset, length);
         }
     }
 
-    private boolean answerRead(Link link, ReadDecoder read) {
+    private boolean handleRead(Link link, DirectBuffer buffer, int offset, int length) {
+        ReadDecoder read = Messages.wrapDecoder(new ReadDecoder(), buffer, offset);
         int queryOffset = read.limit() + ReadDecoder.queryHeaderLength();
-        QueryHandler handler = handlersByTemplateId.get((short) Messages.getTemplateId(read.buffer(), queryOffset));
+        short templateId = (short) Messages.getTemplateId(buffer, queryOffset);
+        if (deferredTemplateIds.contains(templateId)) {
+            var frame = new UnsafeBuffer(new byte[length]);
+            frame.putBytes(0, buffer, offset, length);
+            deferredReads.add(() -> onFrame(link, frame, 0, length));
+            return true;
+        }
+        QueryHandler handler = handlersByTemplateId.get(templateId);
         if (handler == null) {
             return false;
         }

@@ -4,6 +4,7 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.client.Refusal;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
@@ -32,7 +33,10 @@ class ArchiveOutageTest {
             assertThat(readBaseIndex(simulation) - baseIndex)
                     .as("the pruning of entries that no archive has")
                     .isZero();
-            assertThat(simulation.workload.listRefusalReasons()).isNotEmpty();
+            assertThat(simulation.workload.readBidIds())
+                    .as("the orders that were accepted before the log was full")
+                    .hasSizeGreaterThan(10_000);
+            assertThat(simulation.workload.listRefusalReasons()).containsExactly(Refusal.DISK_FULL);
             simulation.workload.cancelRestingOrder(orderId, () -> {});
 
             operators.forEach(isDeclaredLost ? OperatorServer::declareArchivesLost : OperatorServer::reportArchivedLog);

@@ -2,6 +2,7 @@ package com.lucerna.exchange.system.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lucerna.exchange.client.AdminCommands;
@@ -14,6 +15,7 @@ import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.PinnedKeys;
 import com.lucerna.exchange.config.UserInputException;
 import com.lucerna.exchange.console.ConsoleServer;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.JavaLauncher;
 import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
@@ -109,13 +111,7 @@ final class AdministratorCommandTest {
         assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change a file's owner");
         int serviceUserId = 65_534;
         exchange.start();
-        Path backup = directory.resolve("backup");
-        CommandRun.runCommand(
-                        deployment.directory(),
-                        "backup",
-                        cluster.waitForLeader().getName(),
-                        backup)
-                .expectSuccess();
+        Path backup = createBackup();
         cluster.listOperators().forEach(cluster::killNode);
         Node.listGateways(deployment).forEach(cluster::killNode);
         for (Path file : listStoppedServersFiles()) {
@@ -161,13 +157,7 @@ final class AdministratorCommandTest {
         try (ExchangeClient trader = exchange.start().connectNewTrader()) {
             keyId = trader.getAccount().accountId();
         }
-        Path backup = directory.resolve("backup");
-        CommandRun.runCommand(
-                        deployment.directory(),
-                        "backup",
-                        cluster.waitForLeader().getName(),
-                        backup)
-                .expectSuccess();
+        Path backup = createBackup();
         int lostKeyId = keyId + 50_000;
         exchange.administer(new AdminCommands()
                 .issueKey(lostKeyId, keyId, Set.of(Scope.READ))
@@ -185,14 +175,52 @@ final class AdministratorCommandTest {
                 .expectSuccess();
         cluster.start();
 
-        assertThat(catchThrowable(() -> {
-                    try (ExchangeClient trader = exchange.connectClient(keyId)) {
-                        assertThat(trader.getAccount().accountId()).isEqualTo(keyId);
-                    }
-                }))
+        assertThat(catchThrowable(() -> readAccount(keyId)))
                 .as("the refusal of the revoked key")
                 .isInstanceOf(ExchangeException.class);
         assertThat(ExchangeHistory.loadHistory(deployment).firstKeyId()).isGreaterThan(lostKeyId);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb27", message = "the refusal of a key that was revoked during a registry outage")
+    void keyRevokedDuringARegistryOutageStaysRevokedAfterARestore() {
+        int keyId;
+        try (ExchangeClient trader = exchange.start().connectNewTrader()) {
+            keyId = trader.getAccount().accountId();
+        }
+        Path backup = createBackup();
+        cluster.killNode(Node.REGISTRY);
+        exchange.administer(new AdminCommands().revokeKey(keyId));
+        cluster.listOperators().forEach(cluster::killNode);
+        Node.listGateways(deployment).forEach(cluster::killNode);
+        cluster.startNode(Node.REGISTRY);
+        cluster.waitUntilReady(List.of(Node.REGISTRY));
+
+        CommandRun.runCommand(deployment.directory(), "restore", backup, "--accept-loss")
+                .expectSuccess();
+        cluster.start();
+
+        // catchThrowableOfType fails with its own message for an exception of another type.
+        assertThat(catchThrowableOfType(ExchangeException.class, () -> readAccount(keyId)))
+                .as("the refusal of a key that was revoked during a registry outage")
+                .isNotNull();
+    }
+
+    private Path createBackup() {
+        Path backup = directory.resolve("backup");
+        CommandRun.runCommand(
+                        deployment.directory(),
+                        "backup",
+                        cluster.waitForLeader().getName(),
+                        backup)
+                .expectSuccess();
+        return backup;
+    }
+
+    private void readAccount(int keyId) {
+        try (ExchangeClient trader = exchange.connectClient(keyId)) {
+            assertThat(trader.getAccount().accountId()).isEqualTo(keyId);
+        }
     }
 
     @Test
