@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -138,6 +139,30 @@ final class GlobalLimitsTest {
         assertThat(sendCommand(encodeBid(5))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
         // This account, and each of the 168 that began after the shared levels were used, has 16.
         assertThat(executor.getEngine().getRestingOrderCount()).isEqualTo(MAX_PRICE_LEVELS / 2 + 169 * 16);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-last-01", message = "growth of the state under memory pressure")
+    void webOrdersOfOneAccountStopGrowingTheStateUnderMemoryPressure() {
+        driver.createTrader(ACCOUNT_ID, 1);
+        driver.administerExchange(new MarketParameters(1).encodeCommand());
+        driver.logInKey(ACCOUNT_ID, Limits.FIRST_WEB_SLOT, false);
+        long[] memoryBytes = new long[20];
+        for (int frameIndex = 0; frameIndex < memoryBytes.length; frameIndex++) {
+            List<EncodedMessage> commands = IntStream.range(frameIndex * 100, frameIndex * 100 + 100)
+                    .mapToObj(index -> {
+                        var order = new OrderRequest(1, Side.SELL, 1, 1);
+                        order.clientOrderId = "id" + index;
+                        return order.encodeCommand();
+                    })
+                    .toList();
+            driver.executeInputs(Inputs.encodeMemoryPressure(), driver.encodeNextRequests(ACCOUNT_ID, commands));
+            memoryBytes[frameIndex] = executor.getEngine().getMemoryBytes();
+        }
+
+        assertThat(memoryBytes[19] - memoryBytes[9])
+                .as("growth of the state under memory pressure")
+                .isLessThan(10_000);
     }
 
     private void placeBids(int accountId, int minTicks, int maxTicks) {

@@ -2,6 +2,7 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultDecoder;
 import com.lucerna.exchange.protocol.sbe.Side;
@@ -80,6 +81,20 @@ final class MemoryPressureScenarioTest extends ScenarioSupport {
                     .containsOnly(ResultCode.OK);
             assertThat(sendUnderPressure(A, List.of(order.encodeCommand()))).containsOnly(ResultCode.LIMIT_EXCEEDED);
         }
+    }
+
+    @Test
+    void rejectionOfAWebOrderIsKeptForOnlyAMinute() {
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        OrderRequest order = createOrder(Side.BUY, 1, 90);
+        order.clientOrderId = "rejected";
+        List<EncodedMessage> commands = List.of(order.encodeCommand());
+        assertThat(sendUnderPressure(A, commands)).containsOnly(ResultCode.LIMIT_EXCEEDED);
+
+        driver.advanceTimeWithoutOutage(59_500);
+        assertThat(sendCommands(A, 1, commands::get)).containsOnly(ResultCode.LIMIT_EXCEEDED);
+        driver.advanceTime(500);
+        assertThat(sendCommands(A, 1, commands::get)).containsOnly(ResultCode.OK);
     }
 
     private List<ResultCode> sendUnderPressure(int accountId, List<EncodedMessage> commands) {

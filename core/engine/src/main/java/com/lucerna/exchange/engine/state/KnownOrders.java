@@ -97,7 +97,7 @@ public final class KnownOrders {
         return ResultCode.OK;
     }
 
-    /** Keeps the rejection of a web order for as long as a closed one, or for less beyond the account's limit. */
+    /** Keeps the rejection of a web order for as long as a closed one, or for less beyond the limit that {@code maxOpenOrders} sets. */
     public void retainRejection(
             int accountId, int maxOpenOrders, int marketId, long id, long termsHash, ResultCode code) {
         boolean isExcess = isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);

@@ -182,8 +182,8 @@ final class OrderRegistry {
             long excessCount = state.excessRejections.stream()
                     .filter(other -> other.account.id == order.account.id)
                     .count();
-            boolean hasRoom =
-                    isBelowWebLimit(order.account, order.account.rejectionsByTerms.size() - excessCount, true);
+            boolean hasRoom = !state.hasMemoryPressure
+                    && isBelowWebLimit(order.account, order.account.rejectionsByTerms.size() - excessCount, true);
             order.closeTimeMs = state.nowMs - state.outageMs;
             (hasRoom ? state.closedWebOrders : state.excessRejections).addLast(order);
             order.account.rejectionsByTerms.put(order.listTerms(), code);

@@ -136,9 +136,10 @@ public final class OrderCommands {
         }
         code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
         if (code != ResultCode.OK && !knownOrders.isFull()) {
+            // Under memory pressure every rejection is beyond the limit.
             knownOrders.retainRejection(
                     accountId,
-                    getMaxOpenOrders(accounts.getAccount(accountId)),
+                    state.hasMemoryPressure ? 0 : getMaxOpenOrders(accounts.getAccount(accountId)),
                     market.id,
                     clientOrderId,
                     termsHash,
