@@ -1,6 +1,9 @@
 # clients-11-events-without-leader: A gateway without a leader sends private events to a revoked key
 
-State: fixed.
+State: open.
+
+**What remains.** A key that is revoked just after a cut still gets the events of the first 300 ms
+(`SessionTest.holdsAccountEventsImmediatelyAfterACutFromTheLeader`, an expected failure).
 
 It remained from the fix of [clients-11](clients-11-revoked-key-reads.md), whose author found it by reading the code.
 

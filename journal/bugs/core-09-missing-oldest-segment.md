@@ -1,6 +1,9 @@
 # core-09: The loss of the oldest log file goes undetected
 
-State: fixed.
+State: open.
+
+**What remains.** If the other follower is down, no checkpoint can give the operator a state, so trading stops although two of three operators run
+(`MissingStateTest.tradingResumesWhenTheOnlyRunningFollowerLosesItsOldestLogFile`, an expected failure).
 
 An independent model tester found it on real processes.
 

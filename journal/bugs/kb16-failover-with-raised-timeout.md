@@ -1,6 +1,9 @@
 # kb16: A failover exceeds 300 ms while the election timeout is still raised
 
-State: fixed.
+State: open.
+
+**What remains.** A failover within 1 s of repeated delays still waits for the raised timeout, with a gap of 401 ms in
+`SlowOperatorTest.failoverWithinOneSecondOfPausesOfTheLeaderTakesAtMost300Ms`, an expected failure.
 
 The simulator found it with seed 1035972. Later changes shifted that seed, which now passes, but the bug remains.
 

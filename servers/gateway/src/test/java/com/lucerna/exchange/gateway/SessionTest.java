@@ -286,6 +286,27 @@ class SessionTest {
         assertThat(client.takeReceived()).containsExactly(expectedFrame);
     }
 
+    /** The gateway cannot know whether the key was revoked between the cut and the event. */
+    @Test
+    @ExpectedFailure(bug = "clients-11-events-without-leader", message = "events 100 ms after a cut from the leader")
+    void holdsAccountEventsImmediatelyAfterACutFromTheLeader() {
+        fixture.accountId = TestFeedPort.MARKET_ID;
+        fixture.operators.forEach(operator -> operator.feedPort.streamKind = StreamKind.ACCOUNT);
+        TestClient client = fixture.logIn(1, 0);
+        client.subscribe(FeedKind.ACCOUNT, 0);
+        fixture.advance(5);
+        assertThat(client.takeReceived()).containsExactly("ACCOUNT ACTIVE 1");
+        fixture.leader.isFrozen = true;
+        fixture.advance(100);
+
+        fixture.publishThrough(1);
+        fixture.advance(5);
+
+        assertThat(client.takeReceived())
+                .as("events 100 ms after a cut from the leader")
+                .doesNotContain("event 1");
+    }
+
     @Test
     void holdsAccountEventsWhileNoLeaderIsReachable() {
         fixture.accountId = TestFeedPort.MARKET_ID;

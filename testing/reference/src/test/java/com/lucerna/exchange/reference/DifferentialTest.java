@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares the engines on seeded random histories. The system properties {@code firstSeed} and {@code seedCount} select
- * other seeds.
+ * other seeds. Each seed also runs with {@link RandomHistory#EXTENDED_SEED_OFFSET} added.
  */
 final class DifferentialTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
@@ -35,12 +35,14 @@ final class DifferentialTest {
     @Test
     void productionMatchesReferenceAndRestoredTwin() {
         List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .flatMap(seed -> LongStream.of(seed, seed + RandomHistory.EXTENDED_SEED_OFFSET))
                 .parallel()
                 .mapToObj(DifferentialTest::findFailure)
                 .flatMap(Optional::stream)
                 .toList();
         if (!failures.isEmpty()) {
-            var summary = new AssertionError("failedSeedCount=" + failures.size() + " of seedCount=" + SEED_COUNT);
+            var summary =
+                    new AssertionError("failedSeedCount=" + failures.size() + " of historyCount=" + 2 * SEED_COUNT);
             failures.stream().limit(REPORTED_FAILURE_COUNT).forEach(summary::addSuppressed);
             throw summary;
         }

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * The exchange-wide limits that bound the engine's tables, on the production engine alone. Three tests need 9 GiB and a
+ * The exchange-wide limits that bound the engine's tables, on the production engine alone. Four tests need 9 GiB and a
  * minute, so they run only with {@code -Dlucerna.fullSize=true}.
  */
 final class GlobalLimitsTest {
@@ -38,6 +38,7 @@ final class GlobalLimitsTest {
     private static final int FRAME_SIZE = Limits.MAX_COMMANDS_PER_FRAME;
     private static final int MAX_KEYS = 1 << 20;
     private static final int MAX_PRICE_LEVELS = (1 << 25) - 1;
+    private static final int MAX_SHARED_PRICE_LEVELS = (1 << 24) - 1;
     private static final int DEFAULT_MAX_OPEN_ORDERS = 100_000;
     private static final int WINDOW_REDUCTION_RESULT_COUNT = 1 << 27;
 
@@ -81,6 +82,29 @@ final class GlobalLimitsTest {
         assertThat(sendCommand(Commands.encodeAmend(5, "", 0, unusedTicks))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
         assertThat(sendCommand(Commands.encodeCancel(6, ""))).isEqualTo(ResultCode.OK);
         assertThat(sendCommand(encodeBid(unusedTicks))).isEqualTo(ResultCode.OK);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
+    void refusesAnAmendToANewLevelUntilACancelFreesASharedLevel() {
+        executor.setRulesVersion(RulesVersion.V4);
+        driver.createTrader(ACCOUNT_ID, 1L << 58);
+        var market = new MarketParameters(1);
+        market.tickSizeNanos = 1_000;
+        market.maxPositionLots = 1 << 26;
+        driver.administerExchange(market.encodeCommand(), Commands.encodeSetAccount(ACCOUNT_ID, 1 << 26, 0));
+        driver.sendCommand(ACCOUNT_ID, Commands.encodePriceReport(Map.of(1, 1L << 26)));
+        placeBids(ACCOUNT_ID, 1, MAX_SHARED_PRICE_LEVELS - 1);
+        // This order keeps the level of order 5 in use after its amend.
+        assertThat(sendCommand(encodeBid(5))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(encodeBid(MAX_SHARED_PRICE_LEVELS))).isEqualTo(ResultCode.OK);
+        int unusedTicks = MAX_SHARED_PRICE_LEVELS + 1;
+
+        assertThat(sendCommand(encodeBid(unusedTicks))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendCommand(Commands.encodeAmend(5, "", 0, unusedTicks))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendCommand(Commands.encodeCancel(6, ""))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(Commands.encodeAmend(5, "", 0, unusedTicks))).isEqualTo(ResultCode.OK);
+        assertThat(sendCommand(encodeBid(unusedTicks + 1))).isEqualTo(ResultCode.LIMIT_EXCEEDED);
     }
 
     @Test

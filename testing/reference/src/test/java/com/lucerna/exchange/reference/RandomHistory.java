@@ -41,6 +41,12 @@ import java.util.stream.Stream;
 
 /** One seeded history: it draws batches and queries for an executor, guided by that executor's outputs. */
 final class RandomHistory {
+    /**
+     * Seeds from this value on also draw memory pressure, outages and timed disconnects. Lower seeds make no draw for
+     * those inputs, which would change their histories.
+     */
+    static final long EXTENDED_SEED_OFFSET = 1_000_000_000;
+
     /** The generator's view of one (key, slot). */
     private static final class Client {
         final int keyId;
@@ -76,6 +82,7 @@ final class RandomHistory {
     private final double bulkProbability;
     private final double versionChangeProbability;
     private final boolean isCalm;
+    private final boolean hasExtendedInputs;
     private List<EncodedMessage> clockInputs = List.of();
     private long position;
     private long timeMs = ExchangeDriver.START_TIME_MS;
@@ -90,6 +97,7 @@ final class RandomHistory {
         this.clockStepProbability = clockDraws.pickOne(0.0, 0.0, 0.05);
         this.isCalm = draws.drawChance(0.35);
         this.generator = new CommandGenerator(draws, isCalm);
+        this.hasExtendedInputs = seed >= EXTENDED_SEED_OFFSET;
         this.executor = executor;
         this.coverage = coverage;
         this.versionChangeProbability = draws.pickOne(0.0, 0.0, 0.03);
@@ -252,7 +260,7 @@ final class RandomHistory {
             return Inputs.encodeSource(draws.pickOne(0, 1, 65_535));
         } else if (choice < 52) {
             return encodeLogin(client);
-        } else if (choice < 54 && clockDraws.drawChance(0.5)) {
+        } else if (choice < 54 && hasExtendedInputs && clockDraws.drawChance(0.5)) {
             return clockDraws.drawChance(0.5)
                     ? clockDraws.pickOne(
                             Inputs.encodeMemoryPressure(),

@@ -7,6 +7,7 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.injectOnAll;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listFollowers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.simulator.check.AcknowledgmentGaps;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
@@ -134,6 +135,35 @@ class MissingStateTest {
 
             assertThat(follower.createReport().execution().isLoaded()).isTrue();
             assertThat(follower.createReport().log().baseIndex()).isPositive();
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "core-09", message = "acknowledgments after the loss of the oldest log file")
+    void tradingResumesWhenTheOnlyRunningFollowerLosesItsOldestLogFile() {
+        assertPassesUntraced(createShape(LONG_EPOCH_MS, 16 << 20), simulation -> {
+            continueLogsInNewFiles(simulation);
+            simulation.workload.setTrading(true);
+            List<OperatorServer> followers = listFollowers(simulation);
+            Runnable restart = followers.getFirst().kill();
+            AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
+            simulation.runForMs(200);
+            long initialCount = gaps.getAcknowledgedCount();
+            simulation.runForMs(500);
+            assertThat(gaps.getAcknowledgedCount())
+                    .as("acknowledgments with one follower down")
+                    .isGreaterThan(initialCount);
+
+            followers.getLast().deleteOldestLogSegments(2).run();
+            // Results that were in transit at the power cut must not count.
+            simulation.runForMs(500);
+            long countAfterLoss = gaps.getAcknowledgedCount();
+            simulation.runForMs(LONG_EPOCH_MS + 3_000);
+
+            assertThat(gaps.getAcknowledgedCount())
+                    .as("acknowledgments after the loss of the oldest log file")
+                    .isGreaterThan(countAfterLoss);
+            restart.run();
         });
     }
 

@@ -16,6 +16,16 @@ import org.junit.jupiter.api.Test;
 class SlowOperatorTest {
     @Test
     void failoverSoonAfterPausesOfTheLeaderTakesAtMost300Ms() {
+        assertFailoverGapAfterPauses(/* failureDelayMs= */ 2_000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "kb16", message = "the gap of a failover after pauses")
+    void failoverWithinOneSecondOfPausesOfTheLeaderTakesAtMost300Ms() {
+        assertFailoverGapAfterPauses(/* failureDelayMs= */ 300);
+    }
+
+    private static void assertFailoverGapAfterPauses(long failureDelayMs) {
         assertPassesUntraced(createShape(2_000, 16 << 20), simulation -> {
             simulation.workload.setTrading(true);
             simulation.waitUntilHealthy();
@@ -27,7 +37,7 @@ class SlowOperatorTest {
                 simulation.runForMs(100);
             }
             simulation.waitUntilHealthy();
-            simulation.runForMs(2_000);
+            simulation.runForMs(failureDelayMs);
             AcknowledgmentGaps gaps = simulation.environment.checks().gaps;
             gaps.restartMeasurement();
             Runnable restart = getLeader(simulation).cutPower();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.lucerna.exchange.client.DeploymentClients;
 import com.lucerna.exchange.client.ExchangeClient;
+import com.lucerna.exchange.client.ExchangeException;
 import com.lucerna.exchange.client.SessionOptions;
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.launcher.DeploymentPlan;
@@ -12,13 +13,16 @@ import com.lucerna.exchange.launcher.LocalCluster;
 import com.lucerna.exchange.launcher.Node;
 import com.lucerna.exchange.launcher.Waits;
 import com.lucerna.exchange.launcher.provision.DeploymentBuilder;
+import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.system.settlement.CommandRun;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -111,22 +115,36 @@ final class StatementSecretBackupTest {
     @Test
     @Order(2)
     void runningGatewayRefusesARetiredMasterSecret() {
-        var oldOptions = SessionOptions.createDefault(
-                DeploymentClients.listGateways(exchange.getDeployment(), 0),
-                DeploymentClients.deriveApiKey(exchange.getDeployment(), accountId));
+        List<InetSocketAddress> gateways = DeploymentClients.listGateways(exchange.getDeployment(), 0);
+        ApiKey oldKey = DeploymentClients.deriveApiKey(exchange.getDeployment(), accountId);
         runCommand("admin", "master-secret", "rotate").expectSuccess();
+        ApiKey newKey = DeploymentClients.deriveApiKey(exchange.getDeployment(), accountId);
+        assertThat(gateways)
+                .as("gateways that accept the previous secret before its retirement")
+                .isNotEmpty()
+                .allMatch(gateway -> exchange.acceptsLogin(gateway, oldKey));
+
         runCommand("admin", "master-secret", "retire").expectSuccess();
-        Waits.waitUntil(
-                "every gateway refuses the retired secret",
+
+        for (InetSocketAddress gateway : gateways) {
+            assertThat(waitForLoginFailure(gateway, oldKey))
+                    .as("the first failed login with the retired secret at gateway=%s", gateway)
+                    .isInstanceOf(ExchangeException.SessionFailed.class)
+                    .hasMessageContaining("BAD_PROOF");
+            assertThat(exchange.acceptsLogin(gateway, newKey))
+                    .as("the login with the new secret at gateway=%s", gateway)
+                    .isTrue();
+        }
+    }
+
+    /** Repeats the login until it fails for any reason, because a gateway reloads the secrets asynchronously. */
+    private static Throwable waitForLoginFailure(InetSocketAddress gateway, ApiKey key) {
+        var options = SessionOptions.createDefault(List.of(gateway), key);
+        return Waits.waitForValue(
+                "a login fails at gateway=" + gateway,
                 TestExchange.TIMEOUT,
-                () -> oldOptions.gateways().stream()
-                        .noneMatch(gateway -> exchange.acceptsLogin(gateway, oldOptions.apiKey())));
-
-        Throwable refusal =
-                catchThrowable(() -> exchange.connectClient(oldOptions).close());
-
-        assertThat(refusal).as("refusal of the retired secret").isNotNull();
-        assertThat(refusal.getMessage()).contains("BAD_PROOF");
+                () -> Optional.ofNullable(
+                        catchThrowable(() -> exchange.connectClient(options).close())));
     }
 
     @Test

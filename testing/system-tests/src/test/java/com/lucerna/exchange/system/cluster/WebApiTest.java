@@ -219,7 +219,13 @@ final class WebApiTest {
                         .size())
                 .isEqualTo(100_000);
 
-        placeRestingOrders(key, 100_001);
+        placeRestingOrders(key, 100_000);
+        assertThat(JsonMapper.shared()
+                        .readTree(first.getSigned("/fapi/v1/openOrders", key).body())
+                        .size())
+                .isEqualTo(200_000);
+
+        placeRestingOrders(key, 1);
 
         assertThat(first.getSigned("/fapi/v1/openOrders", key).body()).contains("More than 200000 orders");
     }
