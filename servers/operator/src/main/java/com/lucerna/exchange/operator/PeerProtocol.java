@@ -74,6 +74,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                                 : SnapshotAligner.CANNOT_SIGN)
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
+                .archivedPosition(parts.candidates.getArchivePin().getArchivedPosition())
+                .archiveFirstPosition(parts.candidates.getArchivePin().getFirstPosition())
                 .unusableMask(getUnusableMask())
                 .isRegistryReached(FrameWriter.toFlag(parts.registryReach.isReached()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -124,6 +126,7 @@ final class PeerProtocol implements OperatorLink.Handler {
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
+        parts.candidates.getArchivePin().recordPeerPosition(status.archivedPosition(), status.archiveFirstPosition());
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());

@@ -167,14 +167,28 @@ public final class ArchivePin {
                 coverage = new Coverage(firstPosition, position + 1);
             } else if (position + 1 >= known.continuousPosition()) {
                 // An archive that is further behind may get a hole, so it must not displace the one that counts.
-                coverage = new Coverage(firstPosition, Math.max(known.continuousPosition(), continuousPosition));
+                // Neither must one with a hole in what the other holds.
+                coverage = new Coverage(
+                        continuousPosition <= known.firstPosition() ? firstPosition : known.firstPosition(),
+                        Math.max(known.continuousPosition(), continuousPosition));
             }
             hasIncompleteArchive = false;
         }
         recordArchivedPosition(position);
     }
 
-    long getArchivedPosition() {
+    /** Takes what a peer has heard from an archive, unless that peer counts one that would not count here. */
+    public void recordPeerPosition(long position, long firstPosition) {
+        if (position > archivedPosition && !isDeclaredLost && firstPosition <= coverage.firstPosition()) {
+            recordArchivedPosition(position);
+        }
+    }
+
+    public long getFirstPosition() {
+        return coverage.firstPosition();
+    }
+
+    public long getArchivedPosition() {
         return archivedPosition;
     }
 

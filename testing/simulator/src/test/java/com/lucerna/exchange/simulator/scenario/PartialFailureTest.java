@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.checker.Promise;
 import com.lucerna.exchange.client.Refusal;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
 import com.lucerna.exchange.protocol.sbe.OperatorRole;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
@@ -93,6 +94,22 @@ class PartialFailureTest {
             start.run();
             simulation.waitUntil("a majority of peers", hasMajority);
             assertThat(followers.getFirst().createReport().role()).isEqualTo(OperatorRole.FOLLOWER);
+        });
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-late-02", message = "whether the peers are a majority with a stalled disk")
+    void peersAreNoMajorityWhileOneStoresNoEntries() {
+        Scripts.assertPassesUntraced(Scripts.createShape(20_000, 16 << 20), simulation -> {
+            OperatorServer leader = startTrading(simulation);
+            Runnable resumeDisk = Scripts.listFollowers(simulation).getFirst().slowDisks(100_000, 0);
+
+            simulation.runForMs(3_000);
+
+            assertThat(leader.createReport().service().hasMajorityOfPeers())
+                    .as("whether the peers are a majority with a stalled disk")
+                    .isFalse();
+            resumeDisk.run();
         });
     }
 

@@ -1,0 +1,16 @@
+# found-late-01: an operator without a report of the archive waits for entries that are archived
+
+State: fixed.
+
+**Found by** an independent model tester. The fix that lets no snapshot replace unarchived entries caused it.
+
+**Symptom.** A restarted follower that was far behind had no state for 60 s, although the archive was current. A follower that was cut off from the archive filled its log and stayed
+behind. One more crash then stopped trading.
+
+**Cause.** Only an archive's own report told an operator what is archived, and a recovering operator gets none. It waited for the log, which the leader withheld in favour of a snapshot.
+
+**Fix.** Operators tell each other the archived position. One ignores a peer that accepts an archive with a later first position than it would itself.
+
+**Cost.** Two fields in `PeerStatus`.
+
+**Tests.** `ArchiveReportTest`, `ArchiveCoverageTest.ignoresAPeerThatCountsAnIncompleteArchive`.
