@@ -5,7 +5,7 @@ State: fixed.
 **Found by** an independent model tester. The fix that lets no snapshot replace unarchived entries caused it.
 
 **Symptom.** A restarted follower that was far behind had no state for 60 s, although the archive was current. A follower that was cut off from the archive filled its log and stayed
-behind. One more crash then stopped trading.
+behind. A full follower never learnt of the archive's return. One more crash then stopped trading.
 
 **Cause.** Only an archive's own report told an operator what is archived, and a recovering operator gets none. It waited for the log, which the leader withheld in favour of a snapshot.
 

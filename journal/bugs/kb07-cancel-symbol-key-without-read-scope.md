@@ -1,6 +1,6 @@
 # kb07-cancel-symbol: a cancel can ignore its symbol
 
-State: fixed.
+State: open. It is fixed under rules version 4.
 
 That holds under rules version 4. Versions 2 and 3 must keep executing byte for byte, so an exchange keeps the bug until its upgrade is complete.
 

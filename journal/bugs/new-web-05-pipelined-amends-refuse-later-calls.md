@@ -1,6 +1,6 @@
 # new-web-05: pipelined amends and algo cancels get later calls refused
 
-State: fixed.
+State: open. It is fixed under rules version 4.
 
 That holds under rules version 4. An exchange that still runs version 2 or 3 keeps the bug until its upgrade is complete.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.consensus.DiskCondition;
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.fakes.MemoryVolume;
 import com.lucerna.exchange.storage.TestLog.Entry;
 import com.lucerna.exchange.volume.DirectVolume;
@@ -205,6 +206,26 @@ class SegmentedLogTest {
             test.log.prunePrefix(test.log.getLastIndex());
             test.runAgents(50);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-late-05", message = "the free bytes after a reset")
+    void resetFreesAVolumeThatABurstHasFilled() {
+        var settings = new LogSettings(256 << 10, 64 << 20, 0, 16 << 20, 128 << 10);
+        var smallVolume = new MemoryVolume(8 << 20);
+        SegmentedLog.format(smallVolume, settings);
+        var test = new TestLog(smallVolume, settings);
+        while (test.tryAppend(new Entry(1, 60_000))) {
+            while (test.tryAppend(new Entry(1, 60_000))) {
+                assertThat(test.log.getFreeBytes()).isNotNegative();
+            }
+            test.runAgents(2_000);
+        }
+
+        test.log.reset(test.log.getLastIndex() + 1000, 1);
+        test.runAgents(2_000);
+
+        assertThat(test.log.getFreeBytes()).as("the free bytes after a reset").isPositive();
     }
 
     @Test

@@ -4,8 +4,13 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.assertPassesUntrac
 import static com.lucerna.exchange.simulator.scenario.Scripts.createShape;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.client.OrderRequest;
+import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveReportTest {
     @Test
@@ -24,6 +29,40 @@ class ArchiveReportTest {
             }
 
             assertThat(follower.createReport().log().baseIndex()).isGreaterThan(lastIndex);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 700, 900})
+    void fullFollowerCompletesAMajorityAfterTheArchiveReturns(int volumeKib) {
+        assertPassesUntraced(createShape(500, 16 << 20), simulation -> {
+            simulation.waitUntilHealthy();
+            simulation.getActiveCluster().getOperators().forEach(OperatorServer::expectArchive);
+            OperatorServer leader = Scripts.getLeader(simulation);
+            List<OperatorServer> followers = Scripts.listFollowers(simulation);
+            Runnable repair = followers.getFirst().limitLogVolume(volumeKib << 10);
+            var order = new OrderRequest().setLimit(1, Side.BUY, 9_900, 1);
+            for (int count = 0; count < 1_500; count++) {
+                simulation.workload.sendOrders(count % 4, order, 20);
+                simulation.runForMs(5);
+            }
+            Runnable restart = followers.getLast().kill();
+            simulation.runForMs(500);
+            long acknowledgedCount = simulation.environment.checks().gaps.getAcknowledgedCount();
+            simulation.workload.setTrading(true);
+
+            for (int count = 0; count < 100; count++) {
+                leader.reportArchivedLog();
+                simulation.runForMs(50);
+            }
+
+            assertThat(simulation.environment.checks().gaps.getAcknowledgedCount())
+                    .as(
+                            "acknowledgments after the archive's return, with %s",
+                            followers.getFirst().createReport().log())
+                    .isGreaterThan(acknowledgedCount);
+            repair.run();
+            restart.run();
         });
     }
 }
