@@ -13,6 +13,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [found-core-04](bugs/found-core-04-orders-trade-after-disconnect-in-outage.md) | open | After an outage, the orders of a disconnected session trade long after its grace period |
 | [found-engine-05](bugs/found-engine-05-taker-on-other-gateway-overtakes-disconnect.md) | open | After an outage, a taker on another gateway trades with the orders of a session that has left |
 | [found-last-01](bugs/found-last-01-web-orders-fill-memory-limit.md) | open | Rejected web orders fill the memory limit |
+| [found-last-03](bugs/found-last-03-overlapping-faults-start-no-grace.md) | open | Two faults that barely overlap start no grace period |
 | [found-late-02](bugs/found-late-02-restart-check-counts-stalled-follower.md) | open | The check before a restart counts a follower that stores no entries |
 | [found-late-05](bugs/found-late-05-reset-on-a-full-volume.md) | open | A follower on a full volume loads a checkpoint but frees no space |
 | [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) | open | An old disk is trusted after a timeout |

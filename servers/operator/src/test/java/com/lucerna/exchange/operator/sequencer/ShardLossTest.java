@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.state.LogEntry;
@@ -83,6 +84,25 @@ class ShardLossTest {
             assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
                     .as("outage at step=%d", step)
                     .isEqualTo(step > 14 && step < 30);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-last-03", message = "outage at step=81")
+    void outageContinuesIfTheShardFallsSilentJustBeforeTheLogAdvances() {
+        var shard = new Shard(0);
+        var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
+        long stepNs = TimeUnit.MILLISECONDS.toNanos(STEP_MS);
+        for (int step = 1; step <= 160; step++) {
+            // The log is stalled through step 80, and the shard is silent from step 79.
+            shard.isHeard = step < 79;
+            watchdog.recordProgress(step <= 80 ? step * stepNs + 1 : 0, step * stepNs);
+            watchdog.recordFrames(false, true, step * stepNs);
+            watchdog.recordService(true, step <= 14 || step > 80, step * stepNs);
+
+            assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
+                    .as("outage at step=%d", step)
+                    .isEqualTo(step > 14);
         }
     }
 
