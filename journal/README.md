@@ -83,6 +83,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [found-engine-03](bugs/found-engine-03-handoff-to-cluster-over-memory-limit.md) | fixed | An upgrade hands off to a cluster whose state is over its memory limit |
 | [found-engine-04](bugs/found-engine-04-operator-pause-erases-gateway-outage.md) | fixed | Two overlapping faults make an outage of 7 s that starts no grace period |
 | [found-last-02](bugs/found-last-02-returned-archive-displaces-replacement.md) | fixed | An archive that returns with a hole disqualifies its replacement |
+| [found-last-04](bugs/found-last-04-empty-operator-releases-peers-logs.md) | fixed | One operator with a new disk makes all operators prune unarchived entries |
 | [found-late-01](bugs/found-late-01-operator-without-archive-report.md) | fixed | An operator without a report of the archive waits for entries that are archived |
 | [found-ops-01](bugs/found-ops-01-restore-revives-aborted-handoff.md) | fixed | A restore revives an aborted handoff, and no withdrawal is paid again |
 | [found-ops-02](bugs/found-ops-02-restored-operators-lack-latest-snapshot.md) | fixed | A standby cannot load after a restore from a backup |

@@ -9,8 +9,9 @@ behind. A full follower never learnt of the archive's return. One more crash the
 
 **Cause.** Only an archive's own report told an operator what is archived, and a recovering operator gets none. It waited for the log, which the leader withheld in favour of a snapshot.
 
-**Fix.** Operators tell each other the archived position. One ignores a peer that accepts an archive with a later first position than it would itself.
+**Fix.** Operators pass on the archive's report that they counted last, and each judges it as it would the archive's own. The first version caused
+[found-last-04](found-last-04-empty-operator-releases-peers-logs.md).
 
-**Cost.** Two fields in `PeerStatus`.
+**Cost.** Three fields in `PeerStatus`.
 
 **Tests.** `ArchiveReportTest`, `ArchiveCoverageTest.ignoresAPeerThatCountsAnIncompleteArchive`.

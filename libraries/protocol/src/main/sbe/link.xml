@@ -202,7 +202,8 @@
     <field name="isRegistryReached" id="90" type="Flag" sinceVersion="3"/>
     <field name="unusableMask" id="91" type="OptionalInt32" sinceVersion="3" description="The operators that the sender has no link to, and itself while it recovers or replays"/>
     <field name="archivedPosition" id="92" type="OptionalInt64" sinceVersion="3" description="The highest position that an archive which counts is known to hold"/>
-    <field name="archiveFirstPosition" id="93" type="OptionalInt64" sinceVersion="3" description="The position from which the sender requires an archive's history"/>
+    <field name="archiveFirstPosition" id="93" type="OptionalInt64" sinceVersion="3" description="As in the archive's report of that position"/>
+    <field name="archiveContinuousPosition" id="94" type="OptionalInt64" sinceVersion="3" description="As in that report"/>
   </sbe:message>
   <!-- From a follower: its output hash after the entry at logIndex. From the leader: the verified hash there. -->
   <sbe:message name="OutputHash" id="201">

@@ -75,7 +75,8 @@ final class PeerProtocol implements OperatorLink.Handler {
                 .canLead(FrameWriter.toFlag(fitness.canLead()))
                 .probeId(parts.fitness.getProbe(peerId).startProbe(parts.clock.nanoTime()))
                 .archivedPosition(parts.candidates.getArchivePin().getArchivedPosition())
-                .archiveFirstPosition(parts.candidates.getArchivePin().getFirstPosition())
+                .archiveFirstPosition(parts.candidates.getArchivePin().getReportedFirstPosition())
+                .archiveContinuousPosition(parts.candidates.getArchivePin().getReportedContinuousPosition())
                 .unusableMask(getUnusableMask())
                 .isRegistryReached(FrameWriter.toFlag(parts.registryReach.isReached()))
                 .reachedShardCount(fitness.reachedShardCount())
@@ -126,7 +127,10 @@ final class PeerProtocol implements OperatorLink.Handler {
     private void applyPeerStatus(int peerId, PeerStatusDecoder status) {
         recordPeerTime(peerId, status);
         parts.witnesses.recordPeerEntries(peerId, status);
-        parts.candidates.getArchivePin().recordPeerPosition(status.archivedPosition(), status.archiveFirstPosition());
+        parts.candidates
+                .getArchivePin()
+                .recordPeerReport(
+                        status.archivedPosition(), status.archiveFirstPosition(), status.archiveContinuousPosition());
         // An earlier release sends no hasState.
         boolean hasState = status.hasState() == Flag.YES || status.position() > 0;
         parts.stateMonitor.recordPeerState(peerId, hasState, parts.clock.nanoTime());

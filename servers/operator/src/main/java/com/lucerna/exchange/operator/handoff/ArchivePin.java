@@ -43,6 +43,8 @@ public final class ArchivePin {
     private long releasedIndex;
     private long neededEpoch;
     private long archivedPosition;
+    private long reportedFirstPosition;
+    private long reportedContinuousPosition;
 
     /** Any thread may call it. */
     public void enablePin() {
@@ -174,18 +176,23 @@ public final class ArchivePin {
             }
             hasIncompleteArchive = false;
         }
-        recordArchivedPosition(position);
+        advancePosition(position, firstPosition, continuousPosition);
     }
 
-    /** Takes what a peer has heard from an archive, unless that peer counts one that would not count here. */
-    public void recordPeerPosition(long position, long firstPosition) {
-        if (position > archivedPosition && !isDeclaredLost && firstPosition <= coverage.firstPosition()) {
-            recordArchivedPosition(position);
+    /** Takes the report that a peer counted last. It counts here only if the archive's own would, since a peer may have lost its coverage. */
+    public void recordPeerReport(long position, long firstPosition, long continuousPosition) {
+        if (position > archivedPosition && !isDeclaredLost) {
+            recordReport(position, firstPosition, continuousPosition);
         }
     }
 
-    public long getFirstPosition() {
-        return coverage.firstPosition();
+    /** Returns the first position in the report of the archived position, or 0 if that named none. */
+    public long getReportedFirstPosition() {
+        return reportedFirstPosition;
+    }
+
+    public long getReportedContinuousPosition() {
+        return reportedContinuousPosition;
     }
 
     public long getArchivedPosition() {
@@ -193,6 +200,14 @@ public final class ArchivePin {
     }
 
     public void recordArchivedPosition(long position) {
+        advancePosition(position, 0, 0);
+    }
+
+    private void advancePosition(long position, long firstPosition, long continuousPosition) {
+        if (position > archivedPosition) {
+            reportedFirstPosition = firstPosition;
+            reportedContinuousPosition = continuousPosition;
+        }
         isEnabled = true;
         long previousEpoch = neededEpoch;
         archivedPosition = Math.max(archivedPosition, position);

@@ -3,18 +3,30 @@ package com.lucerna.exchange.operator.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveCoverageTest {
     private final ArchivePin pin = new ArchivePin();
 
-    @Test
-    void ignoresAPeerThatCountsAnIncompleteArchive() {
+    @ParameterizedTest(name = "firstPosition={0} continuousPosition={1}")
+    @CsvSource({"80, 80", "1, 80"})
+    void ignoresAPeerThatCountsAnIncompleteArchive(long firstPosition, long continuousPosition) {
         pin.recordReport(20, 1, 1);
+        var emptyPeer = new ArchivePin();
+        emptyPeer.recordReport(100, firstPosition, continuousPosition);
+        var intactPeer = new ArchivePin();
+        intactPeer.recordReport(100, 1, 1);
 
-        pin.recordPeerPosition(100, 80);
+        receiveStatus(emptyPeer);
         assertThat(pin.isUnarchived(21)).isTrue();
-        pin.recordPeerPosition(100, 1);
+        receiveStatus(intactPeer);
         assertThat(pin.isUnarchived(100)).isFalse();
+    }
+
+    private void receiveStatus(ArchivePin peer) {
+        pin.recordPeerReport(
+                peer.getArchivedPosition(), peer.getReportedFirstPosition(), peer.getReportedContinuousPosition());
     }
 
     @Test
