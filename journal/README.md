@@ -16,6 +16,7 @@ cost, and its test. An id that starts with `new-` or `found-` names a bug that w
 | [found-last-03](bugs/found-last-03-overlapping-faults-start-no-grace.md) | open | Two faults that barely overlap start no grace period |
 | [found-late-02](bugs/found-late-02-restart-check-counts-stalled-follower.md) | open | The check before a restart counts a follower that stores no entries |
 | [found-late-05](bugs/found-late-05-reset-on-a-full-volume.md) | open | A follower on a full volume loads a checkpoint but frees no space |
+| [found-pin-01](bugs/found-pin-01-empty-leader-counts-incomplete-archive.md) | open | A leader that started with an empty disk makes its followers drop unarchived entries |
 | [kb02](bugs/kb02-old-disk-trusted-after-timeout.md) | open | An old disk is trusted after a timeout |
 | [kb03](bugs/kb03-both-sides-of-a-gap.md) | open | One owner of a long and a short gains the insurance fund in a price gap |
 | [kb05](bugs/kb05-reused-and-late-ids.md) | open | A reused client order id is taken for a retry, and a late retry for a new order |

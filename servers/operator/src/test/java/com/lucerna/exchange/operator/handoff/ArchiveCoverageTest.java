@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.handoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lucerna.exchange.expectation.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,22 @@ class ArchiveCoverageTest {
         assertThat(pin.isUnarchived(21)).isTrue();
         receiveStatus(intactPeer);
         assertThat(pin.isUnarchived(100)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "found-pin-01", message = "whether an empty operator keeps the log")
+    void emptyOperatorLearnsTheCoverageOfARestartedPeer() {
+        var restartedPeer = new ArchivePin();
+        restartedPeer.setCoverage(new ArchivePin.Coverage(1, 21));
+        restartedPeer.enablePin();
+        pin.enablePin();
+
+        receiveStatus(restartedPeer);
+        pin.recordReport(100, 1, 80);
+
+        assertThat(pin.isUnarchived(21))
+                .as("whether an empty operator keeps the log")
+                .isTrue();
     }
 
     private void receiveStatus(ArchivePin peer) {
