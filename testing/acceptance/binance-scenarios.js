@@ -209,6 +209,21 @@ test("places a batch of 100 orders whose client order ids are null", async () =>
   assert.equal(new Set(replies.map(({ orderId }) => orderId)).size, 100);
 });
 
+test("signs a client order id with any punctuation, over REST and WebSocket", async () => {
+  const [restId, socketId] = ["r", "w"].map((prefix) => `${prefix}+&=%7E~*'(!)/:`);
+  const terms = { symbol, side: "BUY", type: "LIMIT", timeInForce: "GTC", quantity: 0.1, price: 96 };
+  const connection = await maker.sdk.websocketAPI.connect();
+  try {
+    assert.equal((await maker.callRest("newOrder", { ...terms, newClientOrderId: restId })).clientOrderId, restId);
+    assert.equal((await connection.newOrder({ ...terms, newClientOrderId: socketId })).data.clientOrderId, socketId);
+  } finally {
+    await connection.disconnect();
+  }
+  for (const origClientOrderId of [restId, socketId]) {
+    assert.equal((await maker.callRest("cancelOrder", { symbol, origClientOrderId })).status, "CANCELED");
+  }
+});
+
 test("tells a retry from another order under the same client order id (P2)", async () => {
   const reduce = (quantity, newClientOrderId) =>
     placeMarket(taker, "SELL", quantity, { reduceOnly: "true", newClientOrderId });

@@ -94,7 +94,7 @@ final class RestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
                 request.method().name() + " " + uri.path(),
                 new Parameters(values),
                 request.headers().get("X-MBX-APIKEY", ""),
-                List.of(removeSignature(query) + removeSignature(body)));
+                SignedForms.listSpellings(removeSignature(query) + removeSignature(body)));
     }
 
     private static void addParameters(String form, Map<String, String> values) {

@@ -58,8 +58,9 @@ final class WebSocketCalls {
                 encodedText.add(name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8));
             }
         });
-        return plainText.length() == encodedText.length()
-                ? List.of(plainText.toString())
-                : List.of(plainText.toString(), encodedText.toString());
+        return Stream.concat(
+                        Stream.of(plainText.toString()), SignedForms.listSpellings(encodedText.toString()).stream())
+                .distinct()
+                .toList();
     }
 }
