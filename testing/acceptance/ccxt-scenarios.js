@@ -8,7 +8,7 @@ import { Deployment, waitUntil } from "./deployment.js";
 const SYMBOL = "BTC/USDT:USDT";
 const deployment = new Deployment(process.env.LUCERNA_DIR);
 const clients = [];
-let maker, makerElsewhere, taker, takerElsewhere, makerAccount;
+let maker, makerElsewhere, taker, takerElsewhere, makerAccount, oracle;
 
 function createClient(account, gatewayIndex) {
   const host = `127.0.0.1:${deployment.listWebPorts()[gatewayIndex]}`;
@@ -45,7 +45,7 @@ before(async () => {
   await deployment.run("cluster", "up");
   const steps = ["--tick=0.01", "--lot=0.001"];
   await deployment.run("admin", "set-market", "BTCUSDT", ...steps, "index_timeout_ms=0", "max_basis_ppm=0");
-  const oracle = await deployment.createAccount("read,oracle");
+  oracle = await deployment.createAccount("read,oracle");
   await deployment.run("price", "BTCUSDT", 100, "--key", oracle.key);
   makerAccount = await deployment.createAccount("read,trade");
   const takerAccount = await deployment.createAccount("read,trade");
@@ -250,4 +250,36 @@ test("keeps watching the book, trades and orders through a leader kill and an up
   } finally {
     isWatching = false;
   }
+});
+
+test("watches both sides of a deleveraging among the accounts' trades", async () => {
+  const account = await deployment.createAccount("read,trade");
+  await deployment.run("wallet", "--account", account.account, "--fund", 20);
+  await deployment.run("deposit", "--account", account.account, "--amount", 20);
+  const [loser, winner] = [createClient(account, 0), createClient(makerAccount, 1)];
+  await Promise.all([loser, winner].map(waitForLogin));
+  await waitUntil("the deposit is credited", async () => (await loser.fetchBalance()).USDT.total === 20);
+  await winner.cancelAllOrders(SYMBOL);
+  const [loserTrades, winnerTrades] = [loser, winner].map((client) => {
+    const trades = [];
+    const watchNext = () => client.watchMyTrades(SYMBOL).then((next) => trades.push(...next) && watchNext());
+    watchNext().catch(() => {});
+    return trades;
+  });
+  let lotCount = 0;
+  const trade = async (amount) => {
+    await placeWithRetries(winner, "sell", amount, 100, `forced-${lotCount}`);
+    await placeWithRetries(loser, "buy", amount, 100, `forced-${lotCount}`);
+    lotCount += amount * 1_000;
+  };
+  await waitUntil("both streams run", () => trade(0.001).then(() => loserTrades.length && winnerTrades.length));
+  await trade(1);
+  await deployment.run("price", "BTCUSDT", 50, "--key", oracle.key);
+
+  const countLots = (trades, side) =>
+    trades.reduce((sum, next) => sum + (next.side === side ? Math.round(next.amount * 1_000) : 0), 0);
+  await waitUntil(
+    "both streams show the deleveraging",
+    () => countLots(loserTrades, "sell") === lotCount && countLots(winnerTrades, "buy") === lotCount,
+  );
 });

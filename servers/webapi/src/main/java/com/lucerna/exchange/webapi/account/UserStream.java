@@ -177,7 +177,7 @@ public final class UserStream {
                             SelfTradeMode.NULL_VAL,
                             TriggerKind.NONE,
                             false),
-                    "CALCULATED",
+                    "TRADE",
                     fill);
         }
         publishAccount(

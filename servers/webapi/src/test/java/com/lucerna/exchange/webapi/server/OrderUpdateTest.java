@@ -61,12 +61,25 @@ class OrderUpdateTest {
         assertThat(readUpdates()).containsExactly("TRADE FILLED 2");
     }
 
+    /** CCXT lists only executions of the type {@code TRADE} among an account's trades. */
+    @ParameterizedTest
+    @CsvSource({"LIQUIDATION", "DELEVERAGE"})
+    void reportsAForcedFillAsATrade(FillKind kind) throws IOException {
+        publishFill(0, kind, 2);
+
+        assertThat(readUpdates()).containsExactly("TRADE FILLED 2");
+    }
+
     private void publishFill(FillKind kind, long lots) {
+        publishFill(1, kind, lots);
+    }
+
+    private void publishFill(long orderId, FillKind kind, long lots) {
         fixture.runOnShard(
                 () -> fixture.shard.publishAccountEvent((writer, sequence) -> writer.begin(new FillEventEncoder())
                         .sequence(sequence)
                         .marketId(1)
-                        .orderId(1)
+                        .orderId(orderId)
                         .kind(kind)
                         .priceTicks(5)
                         .lots(lots)));
