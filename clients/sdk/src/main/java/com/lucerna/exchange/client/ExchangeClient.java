@@ -279,10 +279,18 @@ public final class ExchangeClient implements AutoCloseable {
         }
     }
 
+    /** Logs out and stops the client's thread. Any number of threads may call it. */
     @Override
     public void close() {
         if (!thread.isClosed()) {
-            run(AsyncSession::close);
+            try {
+                run(AsyncSession::close);
+            } catch (ExchangeException.Refused refusal) {
+                // Another call may have stopped the thread meanwhile.
+                if (!thread.isClosed()) {
+                    throw refusal;
+                }
+            }
             thread.close();
         }
     }

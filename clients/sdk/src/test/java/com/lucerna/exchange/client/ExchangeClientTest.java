@@ -36,9 +36,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -223,6 +225,22 @@ final class ExchangeClientTest {
                 closing -> closing.reason(CloseReason.LOGGED_OUT).message("")));
 
         assertThat(call.join()).isTrue();
+    }
+
+    @RepeatedTest(20)
+    void closeFromSeveralThreadsThrowsNothingAndEndsEveryCall() {
+        List<CompletableFuture<CommandResult>> calls = Stream.generate(() -> startCall(() -> client.cancelOrder(1)))
+                .limit(4)
+                .toList();
+        List<CompletableFuture<Boolean>> closes = Stream.generate(() -> startCall(() -> {
+                    client.close();
+                    return thread.isClosed();
+                }))
+                .limit(16)
+                .toList();
+
+        assertThat(closes).extracting(CompletableFuture::join).containsOnly(true);
+        calls.forEach(call -> assertThatThrownBy(call::join).hasCauseInstanceOf(ExchangeException.class));
     }
 
     @Test

@@ -215,19 +215,24 @@ public final class GatewayConnector implements LinkListener {
 
     /** Ends the established link with a {@code Logout}, and also the link of a login in flight, which may take the session. */
     public void logOut() {
-        if (options.cancelOnDisconnect() && candidate != null && isLoginSent) {
-            context.logouts.addLink(candidate, options.responseTimeoutMs(), this::reportUnconfirmedLogout);
+        boolean isConfirmationAwaited = options.cancelOnDisconnect() && (established != null || isConnecting);
+        List<Link> awaitedLinks = new ArrayList<>();
+        if (isConfirmationAwaited && candidate != null && isLoginSent) {
+            awaitedLinks.add(candidate);
             candidate = null;
         }
         Link link = detachLink();
-        if (link == null) {
-            return;
+        if (link != null) {
+            context.logouts.sendLogout(link);
+            if (isConfirmationAwaited) {
+                awaitedLinks.add(link);
+            } else {
+                link.close();
+            }
         }
-        context.logouts.sendLogout(link);
-        if (options.cancelOnDisconnect()) {
-            context.logouts.addLink(link, options.responseTimeoutMs(), this::reportUnconfirmedLogout);
-        } else {
-            link.close();
+        if (isConfirmationAwaited) {
+            context.logouts.addLogout(
+                    awaitedLinks, session.hasLoggedIn(), options.responseTimeoutMs(), this::reportUnconfirmedLogout);
         }
     }
 
