@@ -1,6 +1,6 @@
 # found-clients-01: after a pause of the client, later commands expire for seconds
 
-State: open.
+State: fixed.
 
 Found by an independent model tester.
 
@@ -20,6 +20,4 @@ has only the first correction.
 
 **Test.** `LogTimeTest`.
 
-**What remains.** A second independent model tester paused a client with a lifetime of 500 ms. After 2 s the first command expired, and after 7 s those of the next 3.5 s did. A heartbeat
-can be read one duty cycle after the pause, where it looks punctual, and an expiry undoes only the last sample. A listener that is seconds behind its events has the same effect.
-`LogTimeTest.expiredResultCorrectsItAfterTwoDelayedHeartbeats` is the expected failure.
+This fix was incomplete; [found-sdk-01](found-sdk-01-pause-still-expires-commands.md) has the rest.

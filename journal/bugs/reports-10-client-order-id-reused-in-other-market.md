@@ -3,4 +3,6 @@
 State: fixed.
 
 Found by an independent model tester, on real processes. It is the same bug as
-[ledger-11](ledger-11-client-order-id-reused-in-other-market.md), which has the cause, the fix, its cost and the test.
+[ledger-11](ledger-11-client-order-id-reused-in-other-market.md), which has the cause, the fix and its cost.
+
+**Test.** `HistoryCallTest.findsAnOrderWhoseClientOrderIdAnotherMarketHasReused` and `findsAClosedOrderWhoseClientOrderIdIsOpenInAnotherMarket`.

@@ -63,6 +63,7 @@ public final class ExchangeSession {
     private final PendingReads reads;
     private final AnswerReporter answers;
     private final Subscriptions subscriptions;
+    private final EventBacklogs.Backlog privateFrames;
     private final LogTimeEstimate logTime;
     private IntConsumer marketUnsubscribeHandler = _ -> {};
     private @Nullable ExchangeSession marketData;
@@ -98,6 +99,7 @@ public final class ExchangeSession {
         this.reads = new PendingReads(codecs);
         this.answers = new AnswerReporter(requests, reads, codecs.replyView, listener);
         this.subscriptions = new Subscriptions(codecs, listener);
+        this.privateFrames = group.eventBacklogs.createBacklog(this::handleStreamFrame);
     }
 
     /** Goes online at the next gateway, or moves there if it is online. */
@@ -231,6 +233,7 @@ public final class ExchangeSession {
     /** Goes offline until {@link #connect()}, without cancel-on-disconnect if the group runs until {@link SessionGroup#getLogoutCompletion()}. Unanswered requests are kept. */
     public void logOut() {
         flush();
+        privateFrames.discardFrames();
         if (marketData != null) {
             marketData.logOut();
         }
@@ -242,7 +245,7 @@ public final class ExchangeSession {
      * This is how a test stages a lost or a silent connection.
      */
     public @Nullable Link detachLink() {
-
+        privateFrames.discardFrames();
         if (marketData != null) {
             marketData.logOut();
         }
@@ -339,11 +342,13 @@ public final class ExchangeSession {
         long nowMs = group.getNowMs();
         connector.runTimers(nowMs);
         Link link = connector.getLink();
+        long silenceMs = group.getPreviousCycleMs() - silenceStartMs;
         if (link == null) {
             expireHeldRequests(nowMs - options.holdTimeoutMs());
-        } else if (nowMs - lastReceiveMs > IDLE_TIMEOUT_MS
-                || (isAwaitingReply() && nowMs - silenceStartMs > options.responseTimeoutMs())) {
+        } else if (group.getPreviousCycleMs() - lastReceiveMs > IDLE_TIMEOUT_MS) {
             connector.replaceLink("the gateway was silent for " + (nowMs - lastReceiveMs) + " ms");
+        } else if (isAwaitingReply() && silenceMs > options.responseTimeoutMs()) {
+            connector.replaceLink("the gateway was silent for " + silenceMs + " ms");
         } else {
             if (requests.isAwaitingReply()) {
                 connector.sampleRequestAge(requests.getOldestSequence(), nowMs - requests.getOldestSubmitTimeMs());
@@ -425,6 +430,7 @@ public final class ExchangeSession {
         requests.restartSending(reply.windowSize());
         requests.sendWaiting(link);
         reads.resendAll(link);
+        privateFrames.discardFrames();
         subscriptions.resendAll(link);
         scheduleFlush();
         moveMarketData();
@@ -443,6 +449,10 @@ public final class ExchangeSession {
     private void handleFrame(DirectBuffer buffer, int offset, int length) {
         lastReceiveMs = group.getNowMs();
         int templateId = Messages.getTemplateId(buffer, offset);
+        if (StreamEvents.isPrivateEvent(templateId) || isPrivateFeedReply(templateId, buffer, offset)) {
+            privateFrames.addFrame(buffer, offset, length);
+            return;
+        }
         if (StreamEvents.isEvent(templateId)) {
             subscriptions.handleEvent(templateId, buffer, offset, length);
             return;
@@ -487,8 +497,7 @@ public final class ExchangeSession {
                 answers.refuseRead(refused.readId(), Refusal.fromWire(refused.reason()));
                 moveIfCutOff(refused.reason() == RefusalReason.NO_MAJORITY);
             }
-            case SubscriptionReplyDecoder.TEMPLATE_ID ->
-                subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
+            case SubscriptionReplyDecoder.TEMPLATE_ID -> handleStreamFrame(buffer, offset, length);
             case HeartbeatDecoder.TEMPLATE_ID ->
                 logTime.addSample(Messages.wrapDecoder(codecs.gatewayHeartbeat, buffer, offset)
                         .timeMs());
@@ -499,6 +508,24 @@ public final class ExchangeSession {
         }
         if (requests.hasWaiting()) {
             scheduleFlush();
+        }
+    }
+
+    private static boolean isPrivateFeedReply(int templateId, DirectBuffer buffer, int offset) {
+        if (templateId != SubscriptionReplyDecoder.TEMPLATE_ID) {
+            return false;
+        }
+        FeedKind feed = Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset)
+                .feed();
+        return feed == FeedKind.ACCOUNT || feed == FeedKind.FILLS;
+    }
+
+    private void handleStreamFrame(DirectBuffer buffer, int offset, int length) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == SubscriptionReplyDecoder.TEMPLATE_ID) {
+            subscriptions.handleReply(Messages.wrapDecoder(new SubscriptionReplyDecoder(), buffer, offset));
+        } else {
+            subscriptions.handleEvent(templateId, buffer, offset, length);
         }
     }
 

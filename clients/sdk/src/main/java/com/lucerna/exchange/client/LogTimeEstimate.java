@@ -5,10 +5,15 @@ package com.lucerna.exchange.client;
  * its delay, and requests would then expire early; but the exchange's clock can also step back.
  */
 final class LogTimeEstimate {
+    /** Two consecutive samples that differ by no more than this confirm each other. */
+    private static final int MAX_JITTER_MS = 250;
+
     private final SessionGroup group;
     private boolean hasSample;
     private long offsetMs;
-    private long previousOffsetMs;
+
+    /** The highest offset since the last confirmed one. */
+    private long peakOffsetMs;
 
     LogTimeEstimate(SessionGroup group) {
         this.group = group;
@@ -22,14 +27,17 @@ final class LogTimeEstimate {
     /** Takes a gateway's time. The offset stays if the frame's wait for this thread explains the difference. */
     void addSample(long timeMs) {
         long minOffsetMs = timeMs - group.readClockMs();
-        long maxOffsetMs = timeMs - group.getPreviousCycleMs();
-        previousOffsetMs = hasSample ? offsetMs : minOffsetMs;
+        long maxOffsetMs = timeMs - group.getStallStartMs();
+        long previousOffsetMs = hasSample ? offsetMs : minOffsetMs;
         offsetMs = Math.clamp(previousOffsetMs, minOffsetMs, Math.max(minOffsetMs, maxOffsetMs));
+        peakOffsetMs = Math.abs(offsetMs - previousOffsetMs) <= MAX_JITTER_MS
+                ? Math.max(previousOffsetMs, offsetMs)
+                : Math.max(peakOffsetMs, offsetMs);
         hasSample = true;
     }
 
-    /** Undoes the last sample, which the network may have delayed, as far as the time of an expired request contradicts it. */
+    /** Undoes the unconfirmed samples, which the network may have delayed, as far as the time of an expired request contradicts them. */
     void handleExpiry(long resultTimeMs) {
-        offsetMs = Math.max(offsetMs, Math.min(previousOffsetMs, resultTimeMs - group.readClockMs()));
+        offsetMs = Math.max(offsetMs, Math.min(peakOffsetMs, resultTimeMs - group.readClockMs()));
     }
 }

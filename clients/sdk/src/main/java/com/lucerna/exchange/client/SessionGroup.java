@@ -19,7 +19,11 @@ import org.agrona.concurrent.NanoClock;
 public final class SessionGroup implements Agent {
     private static final long TIMER_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The longest time that the thread may take to read what has arrived during a stall. */
+    private static final long MAX_CATCH_UP_MS = 1_000;
+
     final ConnectionContext context;
+    final EventBacklogs eventBacklogs = new EventBacklogs(this);
     private final Network network;
 
     private final NanoClock nanoClock;
@@ -29,6 +33,8 @@ public final class SessionGroup implements Agent {
             new PriorityQueue<>(Comparator.comparingLong(DelayedTask::dueMs));
     private long nowNs;
     private long previousCycleMs;
+    private long stallStartMs;
+    private long stallEndMs;
     private long lastTimerNs;
     private long lastLogoutCheckMs;
     private int timerIndex;
@@ -57,7 +63,8 @@ public final class SessionGroup implements Agent {
         previousCycleMs = getNowMs();
         nowNs = nanoClock.nanoTime();
         context.setNowNs(nowNs);
-        int workCount = flush() + network.poll();
+        recordStall();
+        int workCount = flush() + network.poll() + eventBacklogs.deliverFrames();
         runTimers();
         if (getNowMs() - lastLogoutCheckMs >= TimeUnit.NANOSECONDS.toMillis(TIMER_PERIOD_NS)) {
             lastLogoutCheckMs = getNowMs();
@@ -67,6 +74,15 @@ public final class SessionGroup implements Agent {
             delayedTasks.remove().action().run();
         }
         return workCount + flush();
+    }
+
+    /** Keeps the longest recent interval between two duty cycles, for its own duration and at most {@code MAX_CATCH_UP_MS}. */
+    private void recordStall() {
+        long stallMs = stallEndMs - stallStartMs;
+        if (getNowMs() - previousCycleMs >= stallMs || getNowMs() - stallEndMs > Math.min(stallMs, MAX_CATCH_UP_MS)) {
+            stallStartMs = previousCycleMs;
+            stallEndMs = getNowMs();
+        }
     }
 
     /** Writes what the sessions have submitted, and returns their count. {@link #doWork()} does this too. */
@@ -130,9 +146,14 @@ public final class SessionGroup implements Agent {
         return context.getNowMs();
     }
 
-    /** Returns the start of the previous duty cycle, since when a frame of this one may have waited. */
+    /** Returns the start of the previous duty cycle. The first poll after a pause may miss what has arrived since then. */
     long getPreviousCycleMs() {
         return previousCycleMs;
+    }
+
+    /** Returns the time since which a frame of this duty cycle may have waited for the thread. */
+    long getStallStartMs() {
+        return stallStartMs;
     }
 
     /** Returns the present time, on the clock of {@link #getNowMs()}. */

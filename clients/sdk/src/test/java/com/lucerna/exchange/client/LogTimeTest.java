@@ -2,7 +2,6 @@ package com.lucerna.exchange.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.HeartbeatEncoder;
 import com.lucerna.exchange.protocol.sbe.ResultCode;
 import com.lucerna.exchange.protocol.sbe.ResultEncoder;
@@ -55,7 +54,6 @@ final class LogTimeTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-clients-01", message = "the error after two late heartbeats")
     void expiredResultCorrectsItAfterTwoDelayedHeartbeats() {
         deliverHeartbeat(fixture.getNowMs() - 6_500);
         deliverHeartbeat(fixture.getNowMs() - 1_500);
@@ -63,6 +61,29 @@ final class LogTimeTest {
         deliverExpiry(1);
 
         assertThat(measureErrorMs()).as("the error after two late heartbeats").isBetween(-2L, 0L);
+    }
+
+    /** The first poll after a pause may select nothing, and a full socket takes several. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void heartbeatsThatAreReadSomeDutyCyclesAfterAPauseDoNotLowerIt(int cycleCount) {
+        long pauseStartMs = fixture.getNowMs();
+        fixture.pauseThread(7_000);
+        fixture.advanceTime(cycleCount);
+
+        deliverHeartbeat(pauseStartMs + 500);
+        assertThat(measureErrorMs()).isBetween(-2L, 0L);
+        deliverHeartbeat(pauseStartMs + 5_500);
+        assertThat(measureErrorMs()).isBetween(-2L, 0L);
+    }
+
+    @Test
+    void followsABackwardStepOnceAPauseIsOver() {
+        fixture.pauseThread(7_000);
+        fixture.advanceTime(1_100);
+        deliverHeartbeat(fixture.getNowMs() - 3_000);
+
+        assertThat(measureErrorMs()).isBetween(-3_002L, -2_998L);
     }
 
     private void deliverHeartbeat(long timeMs) {

@@ -25,6 +25,9 @@ final class ScriptedNetwork implements Network {
     final List<ScriptedLink> links = new ArrayList<>();
     private final Queue<Runnable> events = new ArrayDeque<>();
 
+    /** As a socket yields a limited number of bytes in one poll. */
+    int maxEventsPerPoll = Integer.MAX_VALUE;
+
     final class ScriptedLink implements Link {
         final InetSocketAddress address;
         private final LinkListener listener;
@@ -128,7 +131,7 @@ final class ScriptedNetwork implements Network {
     @Override
     public int poll() {
         int eventCount = 0;
-        for (Runnable event; (event = events.poll()) != null; eventCount++) {
+        for (Runnable event; eventCount < maxEventsPerPoll && (event = events.poll()) != null; eventCount++) {
             event.run();
         }
         return eventCount;

@@ -23,6 +23,9 @@ final class SessionFixture implements SessionListener {
     final AsyncSession session;
     final ScriptedLink orderLink;
 
+    /** The time that the listener takes for each event. */
+    int eventDurationMs;
+
     private final SessionGroup group;
     private long nowMs = 1_000_000;
 
@@ -79,6 +82,7 @@ final class SessionFixture implements SessionListener {
     @Override
     public void onEvent(FeedKind feed, int templateId, DirectBuffer buffer, int offset, int length) {
         notifications.add("event " + StreamEvents.getSequence(buffer, offset));
+        nowMs += eventDurationMs;
     }
 
     @Override

@@ -8,6 +8,7 @@ import com.lucerna.exchange.protocol.sbe.ClosingEncoder;
 import com.lucerna.exchange.protocol.sbe.DrainingEncoder;
 import com.lucerna.exchange.protocol.sbe.HelloEncoder;
 import com.lucerna.exchange.protocol.sbe.LoginStatus;
+import com.lucerna.exchange.protocol.sbe.ResultEncoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,18 @@ final class SilentGatewayTest {
         fixture.advanceTime(3_900);
 
         assertThat(links).extracting(link -> link.address).hasSize(4).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void keepsAGatewayWhoseReplyIsReadInTheSecondDutyCycleAfterAPause() {
+        fixture.session.submit(new Commands().cancelOrder(1));
+        fixture.advanceTime(1);
+        fixture.pauseThread(3_000);
+        fixture.advanceTime(1);
+        fixture.orderLink.deliver(new ResultEncoder(), result -> result.sequence(1));
+        fixture.advanceTime(100);
+
+        assertThat(fixture.disconnectReasons).isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.lucerna.exchange.protocol.Messages;
 import com.lucerna.exchange.protocol.sbe.AccountQueryDecoder;
 import com.lucerna.exchange.protocol.sbe.BookEventDecoder;
 import com.lucerna.exchange.protocol.sbe.DepthReplyDecoder;
+import com.lucerna.exchange.protocol.sbe.OrderEventDecoder;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
@@ -21,6 +22,11 @@ public final class StreamEvents {
 
     public static int getMarketId(DirectBuffer buffer, int offset) {
         return buffer.getShort(offset + MARKET_ID_OFFSET, ByteOrder.LITTLE_ENDIAN) & 0xFFFF;
+    }
+
+    /** Returns whether the template is an event of {@code ACCOUNT} or {@code FILLS}. */
+    public static boolean isPrivateEvent(int templateId) {
+        return templateId >= OrderEventDecoder.TEMPLATE_ID && templateId < AccountQueryDecoder.TEMPLATE_ID;
     }
 
     public static boolean isEvent(int templateId) {
