@@ -1,6 +1,6 @@
 # engine-01-unchecked-replay-tail: The check of a replay omits the last released outputs
 
-State: open.
+State: open. It is fixed unless the gateway that released the last outputs stays down.
 
 It remains from the fix of [engine-01](engine-01-cache-outlives-clock-step.md), whose author found it by reading the code.
 
@@ -9,17 +9,16 @@ longer on a slow snapshot disk and after a power loss. No known bug makes a repl
 
 **Cause.** The snapshot agent writes `released-outputs` after the release, and does not sync it.
 
-**Partial fix.** Each `Outputs` frame carries the prefix of the verified output hash. A gateway shard keeps the last one and states it in its hello,
-so an operator that restarts compares its replay with it before it serves that shard (`GatewayHashChecker`). That is exact for results while their
-gateway runs. It does not cover events after the last result.
+**Fix.** Each frame with results, events or a read carries the prefix of the verified output hash. A gateway syncs the latest one with its watermark
+before the release ([kb02](kb02-old-disk-trusted-after-timeout.md)), and states it in each hello. An operator that restarts compares its replay with it before it serves that gateway
+(`GatewayHashChecker`). At first the hash was in memory and covered only results, so a restart of the gateways lost it.
 
-**What remains.** The gateways restart together with all operators. To detect a difference then, some disk must hold a function of the outputs before
-they are released. The outputs of an entry are computed while it is being synced, so that takes a second synced write on the path of every order,
-which was rejected for a fault that no known bug causes. The gateway's own file is written after the release too, so it would only shorten the
-interval.
+**What remains, and why.** Only the releasing gateway's disk has the hash of those last outputs. While that gateway is down, the other servers hold the same bytes whether or not the replay differs.
+So they would have to refuse orders after every restart of all operators until each gateway is back, although the exchange must resume by itself. The difference is found once the
+gateway returns, if the operators still have that entry's hash (`hash_history_count`).
 
-**Cost.** 8 bytes in each `Outputs` frame, and three fields in `ShardHello`. To accept a replay that differs, the administrator must also restart the
-gateways. A gateway that states a false hash stops the operators until it and they are restarted, as one that states a false watermark already can.
+**Cost.** 8 bytes in each `Outputs`, `StreamRecords` and `LinkReply`, and three fields in `ShardHello`. To accept a replay that differs, the administrator must also delete each gateway's
+`witness-v1`. A gateway that states a false hash stops the operators until that is done, as one that states a false watermark already can.
 
-**Tests.** `SlowSnapshotDiskTest.noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall` passes, and
-`noOperatorServesADifferentReplayAfterTheGatewaysRestartToo` is an expected failure. Both inject the difference.
+**Tests.** `SlowSnapshotDiskTest.noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall`, `noOperatorServesADifferentReplayAfterTheGatewaysRestartToo` and
+`ReleaseGateTest.syncsTheOutputHashOfEventsAndKeepsItAfterAnEntryWithoutOne` pass. `noOperatorAcceptsADifferentReplayWhileTheGatewaysAreDown` is an expected failure. The simulator tests inject the difference.

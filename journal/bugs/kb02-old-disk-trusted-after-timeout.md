@@ -1,6 +1,6 @@
 # kb02: an old disk is trusted after a timeout
 
-State: open. Every case is fixed except a power loss of the witnessing gateways' hosts.
+State: fixed.
 
 The limit was in the manual. An independent model tester then showed it on real processes: five acknowledged orders were
 missing after one holder stopped, the other came back with an old disk, and the gateway that had released them was down.
@@ -10,25 +10,26 @@ missing after one holder stopped, the other came back with an old disk, and the 
 | Cause | Fix | Test |
 | --- | --- | --- |
 | Recovery ended after 2 s with a majority alone | It ends only with the answers of all peers or all gateways. An alarm names the missing servers, and `lucerna declare-lost` gives one up | `RecoveryTest`, `RecoveryEvidenceTest.waitsWhileTheWitnessesAreDown`, `OutageRunbookTest` |
-| A killed gateway forgot up to 1.1 s of releases, and all adopted terms and notices of a standby cluster | Each shard writes to shared memory before it releases | `killedGatewaysRememberWhatTheyReleased`, `RegistryClusterDirectoryTest` |
+| A killed gateway forgot up to 1.1 s of releases, and all adopted terms and notices of a standby cluster | Nothing leaves a gateway before its disk covers it; see below | `killedGatewaysRememberWhatTheyReleased`, `gatewaysRememberWhatTheyReleasedJustBeforeAPowerLoss`, `ReleaseGateTest`, `WatermarkSyncerTest`, `GatewayDiskTest` |
 | A gateway with an empty disk answered "nothing released" | Its answer counts only after it has followed a leader, which first tells it the commit index | `gatewaysWithEmptyDisksAreNoWitnesses` |
 | The query's term came from the wall clock | The first round waits for the same evidence, and the term is 2^24 above the highest one found | `queryTermExceedsForgottenVotesAfterTheClockMovedBack` |
 | A snapshot was signed without a witness after 250 ms | It waits for a gateway's confirmation, to this operator or a peer, or until every operator holds the entry | `signsNoCheckpointThatOnlyABareMajorityKnows`, `operatorWithoutGatewaysSignsWhatAPeersGatewayWitnessed` |
 
-The simulator now combines rollbacks with gateway kills, pauses, drains and partitions, and with clock jumps.
+The simulator now combines rollbacks with gateway kills, power losses, pauses, drains and partitions, and with clock jumps.
 
 ## Cost
 
 - A majority that restarts while an operator and a gateway are both missing refuses orders until one returns or is declared
   lost. An operator or gateway with an empty disk counts as missing.
 - No checkpoint is signed while an operator and all gateways are missing.
-- Five stores to a mapped page for each frame of outputs that advances a shard's watermark.
-- `PeerStatus` has four more fields, and `LossDeclaration` is a new message. Gateways have the new file `witness.json`, and need `/dev/shm`.
+- Every result, event and read waits for one or two syncs of its gateway's disk, in series after the operators' sync, and an event for those of each relay too. A busy gateway
+  writes 4 KiB back to back, which slows the logs that share its disk. A history read can take one more round trip to the leader.
+- A gateway whose disk stalls or fails serves nobody, and is no witness. Its clients get `CutOff` after 300 ms and `NO_MAJORITY` after 800 ms.
+- `PeerStatus` has four more fields, and `LossDeclaration` is a new message. Gateways have the new file `witness-v1`.
 
-## What remains
+## The sync before each release
 
-The mapped page survives the process, but not the host, or a container with its own `/dev/shm`. After a power loss a gateway knows what it had synced, up to 1 s
-earlier. Take two histories in which all servers lose power and one operator stays away. In one, a disk also loses its last
+The first fix wrote to a page in `/dev/shm`, which survives the process but not the host, and synced once a second. Take two histories in which all servers lose power and one operator stays away. In one, a disk also loses its last
 second; in the other, nothing was acknowledged in that second. The surviving servers hold the same bytes in both. So the
 exchange must either refuse in both, although it has to resume by itself in the second, or a gateway must sync before each
 release. That adds a second sync in series to every acknowledgment.
@@ -41,11 +42,23 @@ parent 5823f2c6 on 32 otherwise idle cores with one shared disk, on `reference.t
 | Without the sync | 0.72, 0.65, 0.58 | 3.17, 1.30, 1.13 |
 | With it | 2.61, 2.69, 2.08 | 5.50, 5.50, 4.42 |
 
-So a fix is possible, at about four times the latency. The prototype is not one yet. It did not read the files at a start, nor hold back feeds that bypass that flush, and
-a stalled disk would hang its gateway, which is [new-core-02](new-core-02-stalled-volume-hangs-gateway.md) again. A complete version must queue the operators' frames while another thread syncs, and
-must turn clients away while its disk stalls.
+The prototype did not read the files at a start, nor hold back feeds that bypass that flush, and a stalled disk would have hung its gateway, which is
+[new-core-02](new-core-02-stalled-volume-hangs-gateway.md) again. The fix that replaced it has these parts:
 
-`gatewaysRememberWhatTheyReleasedJustBeforeAPowerLoss` is the expected failure.
+- `ReleaseGate` holds the operators' frames, and not the clients'. All that a client can learn arrives in four kinds of frame, so one queue gates every path, and the rest of
+  the shard sees only a longer network delay. A status overtakes the queue: a late probe reply would make the leader hand over.
+- One thread syncs for all shards, with one write in flight. It overwrites one block, because a rename waits for the file system's journal.
+- A witness reply waits for the sync too. Otherwise a gateway could forget a term that it had promised to keep.
+- Two paths named no log entry, even for the old watermark. An archive's reply now waits for a reply of the leader that covers its position, and an operator sends its entry before each `StreamStart`.
+- After the hold timeout without a sync, a shard closes all its links. Keeping them was rejected: the leader would go on hearing the gateway, and so would neither end its sessions nor start the
+  grace period after an outage.
+- The simulator runs the same gate, with a disk as slow as the operators'. It used to sync every 200 ms, against 1 s in production.
+
+| Cheaper design | Why not |
+| --- | --- |
+| Sync a ceiling ahead of the releases | After a power loss the gateway knows only a range, which is the refusal in both histories |
+| Sync the entry's index while the operators sync the entry | That entry may never commit, and a recovery would wait for it |
+| Skip the sync when every operator has the entry | It makes each answer wait for the slowest operator, and a second rolled-back disk defeats it |
 
 ## Wrong turns
 

@@ -6,10 +6,10 @@ The first fix of [kb02](kb02-old-disk-trusted-after-timeout.md) caused it. An in
 for 10 s, and no request got an answer meanwhile.
 
 The shards wrote their watermarks to a mapped file in that directory. After a writeback, the next store is a page fault that waits
-for the file system. The mapping is now in `/dev/shm`, and only the background thread touches the data directory.
+for the file system. The mapping moved to `/dev/shm`. The final fix of kb02 removed it: a thread of its own syncs the watermark, and no shard touches the data directory.
 
 The rewrite dropped the code that reads a restore's marker, and its test, so a restore of only a majority did not trade. Two testers found that,
 and both are back.
 
-The cost: a gateway needs `/dev/shm`, and one that is killed and never started again leaves 8 KiB there until the next boot.
-`RegistryClusterDirectoryTest.mapsNoFileOfTheDataDirectory` shows it.
+The cost: since kb02's final fix, a gateway with a stalled volume acknowledges nothing. It answers in time, and sends its clients to another gateway.
+`ReleaseGateTest.actsAsCutOffWhileItsDiskStallsAndServesAgainAfterwards` and `GatewayDiskTest` show it.

@@ -15,6 +15,8 @@ previous name, is refused.
 
 **Wrong turn.** Linking a fixed name for the first start would have let an emptied directory pick up the file.
 
-**Cost.** That refusal, and one stray file of 8 KiB in `/dev/shm` after such a start.
+**Later.** The final fix of kb02 removed the memory file. A gateway now releases nothing that it has not saved, and refuses every start at which it cannot save.
 
-**Tests.** `RegistryClusterDirectoryTest.keepsWhatItWitnessedWhileItsFilesCannotBeSaved`, `refusesAFirstStartThatCannotNameItsMemoryFile`.
+**Cost.** That refusal.
+
+**Tests.** `WatermarkSyncerTest.reportsNothingAsSyncedUntilAFailedWriteHasBeenRepeated`, `refusesAStartThatCannotSaveAndKeepsTheRestoreMarker`.

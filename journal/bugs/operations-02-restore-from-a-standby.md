@@ -17,4 +17,4 @@ witnesses. The command now leaves a marker there, which says what is true: the g
 The gateway turns it into a watermark and deletes it, so a disk that is wiped later is again no witness. Trusting the restored
 operators' disks was rejected, because a disk can be put back to its state just after the restore.
 
-`StandbyRestoreTest` and `RegistryClusterDirectoryTest.startsAsAWitnessOfTheRestoredClusterOnlyOnce` show it.
+`StandbyRestoreTest` and `WatermarkSyncerTest.startsAsAWitnessOfTheRestoredClusterOnlyOnce` show it.

@@ -20,5 +20,4 @@ Starting the servers as that user was rejected, because it may be unable to read
 
 **Cost.** A command that runs as root in another user's deployment lists those directories once. If it is killed, the owners are set by the next command.
 
-**Tests.** `BundleTest.installationAsRootKeepsTheOwnerOfTheKeys` and `AdministratorCommandTest.restoreAsRootLeavesFilesOfTheServiceUser`. `DeploymentBuilderTest.givesFilesToAnotherUserOnlyInThatUsersDeployment` and
-`RegistryClusterDirectoryTest.givesItsMemoryFileToTheOwnerOfTheDataDirectory` cover the later finds. All run only as root.
+**Tests.** `BundleTest.installationAsRootKeepsTheOwnerOfTheKeys` and `AdministratorCommandTest.restoreAsRootLeavesFilesOfTheServiceUser`. `DeploymentBuilderTest.givesFilesToAnotherUserOnlyInThatUsersDeployment` covers the later finds; the file in `/dev/shm` is gone. All run only as root.

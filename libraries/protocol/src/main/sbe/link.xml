@@ -24,7 +24,7 @@
        whenever it has sent nothing for a second: the leader disconnects the sessions of a shard that stays silent. -->
   <sbe:message name="ShardHello" id="170">
     <field name="shardId" id="1" type="uint16"/>
-    <field name="releasedTerm" id="10" type="OptionalInt64" sinceVersion="3" description="With the next two fields, from the last Outputs of the receiver's cluster that the shard released"/>
+    <field name="releasedTerm" id="10" type="OptionalInt64" sinceVersion="3" description="With the next two fields, from the last outputs of the receiver's cluster that the gateway released"/>
     <field name="releasedLogIndex" id="11" type="OptionalInt64" sinceVersion="3"/>
     <field name="releasedHashPrefix" id="12" type="OptionalInt64" sinceVersion="3"/>
   </sbe:message>
@@ -90,9 +90,10 @@
     <field name="generation" id="10" type="int32"/>
     <field name="term" id="11" type="int64"/>
     <field name="logIndex" id="12" type="int64"/>
+    <field name="hashPrefix" id="13" type="OptionalInt64" sinceVersion="3" description="Of the verified output hash after logIndex, or 0"/>
     <data name="reply" id="3" type="LongBytes" semanticType="OPTIONAL_MESSAGE"/>
   </sbe:message>
-  <!-- The shard adopts the term, drops unreleased outputs of lower terms, and replies. -->
+  <!-- The shard adopts the term, drops unreleased outputs of lower terms, and replies once that is durable. -->
   <sbe:message name="WitnessRequest" id="176">
     <field name="generation" id="1" type="int32"/>
     <field name="term" id="2" type="int64"/>
@@ -168,6 +169,7 @@
     <field name="generation" id="10" type="int32"/>
     <field name="term" id="11" type="int64"/>
     <field name="logIndex" id="12" type="int64"/>
+    <field name="hashPrefix" id="13" type="OptionalInt64" sinceVersion="3" description="Of the verified output hash after logIndex, or 0"/>
     <data name="records" id="2" type="LongBytes" semanticType="EVENT_RECORDS"/>
   </sbe:message>
 

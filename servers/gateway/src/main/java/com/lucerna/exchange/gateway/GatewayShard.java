@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lucerna.exchange.gateway.cluster.ClusterLinks;
 import com.lucerna.exchange.gateway.cluster.OperatorLink;
+import com.lucerna.exchange.gateway.cluster.ReleaseGate;
 import com.lucerna.exchange.gateway.feed.ClusterLoad;
 import com.lucerna.exchange.gateway.feed.Feeds;
 import com.lucerna.exchange.protocol.Limits;
@@ -41,6 +42,7 @@ public final class GatewayShard implements Agent {
     private final NanoClock systemClock;
     private final CachedNanoClock clock = new CachedNanoClock();
     private final ShardMetrics metrics;
+    private final ReleaseGate gate;
     private final ClusterLinks cluster;
     private final InputQueue queue;
     private final InputSender sender;
@@ -72,9 +74,10 @@ public final class GatewayShard implements Agent {
         nextTickNs = systemClock.nanoTime();
         clock.update(nextTickNs);
         metrics = new ShardMetrics(gateway.getMetrics().withLabel("shard", shardIndex));
-        var linkContext = new OperatorLink.Context(shardId, gateway.getHistory().historyId(), network, clock);
+        gate = new ReleaseGate(shardId, gateway.getWatermarkStore(), settings.holdTimeoutMs(), nextTickNs);
+        var linkContext = new OperatorLink.Context(shardId, gateway.getHistory().historyId(), network, clock, gate);
         var clusterListener = new ClusterListener();
-        cluster = new ClusterLinks(linkContext, gateway.getDirectory(), gateway.getWatermarkStore(), clusterListener);
+        cluster = new ClusterLinks(linkContext, gateway.getDirectory(), clusterListener);
         queue = new InputQueue(settings);
         throttle = new InputThrottle(settings);
         sender = new InputSender(shardId, queue, cluster, metrics, nextTickNs);
@@ -119,7 +122,7 @@ public final class GatewayShard implements Agent {
             cluster.excludeOwnStall(nowNs - clock.nanoTime());
         }
         clock.update(nowNs);
-        int workCount = network.poll();
+        int workCount = network.poll() + gate.poll(nowNs);
         int orderWorkCount = sender.poll(nowNs) + output.flushAnswers();
         // Timers wait for a duty cycle without requests or answers, but for no longer than one more interval.
         if (nowNs - nextTickNs >= (orderWorkCount == 0 ? 0 : TICK_INTERVAL_NS)) {

@@ -59,6 +59,9 @@ final class ReadService {
     private static final int MAX_LEADER_PAGE_SIZE = 64;
     private static final long AWAITING_LEADER = -1;
 
+    /** An archive names no log entry, so its reply waits for a reply of the leader that covers {@code position}. */
+    private record ArchiveReply(long position, DirectBuffer message) {}
+
     private static final class PendingRead {
         final ClientConnection client;
         final long readId;
@@ -70,6 +73,10 @@ final class ReadService {
         final long receiveTimeNs;
         final long releasedPosition;
         long minPosition = AWAITING_LEADER;
+
+        @Nullable
+        ArchiveReply archiveReply;
+
         boolean isAccountChecked;
         boolean isStarted;
         boolean isRetryScheduled;
@@ -106,7 +113,7 @@ final class ReadService {
     ReadService(ShardParts parts, Feeds feeds, List<InetSocketAddress> archiveAddresses, Network network) {
         this.parts = parts;
         this.feeds = feeds;
-        archives = new ArchiveLinks(archiveAddresses, network, parts.clock(), this::onFollowerReply);
+        archives = new ArchiveLinks(archiveAddresses, network, parts.clock(), this::onArchiveReply);
     }
 
     private static byte[] encodeEmptyQuery(MessageEncoderFlyweight encoder) {
@@ -235,7 +242,13 @@ final class ReadService {
         }
         parts.cluster().checkReadPosition(position, pending.releasedPosition);
         int templateId = Messages.getTemplateId(buffer, offset);
-        if (pending.historyQuery != null && templateId == AccountReplyDecoder.TEMPLATE_ID) {
+        ArchiveReply archiveReply = pending.archiveReply;
+        if (archiveReply != null && position >= archiveReply.position()) {
+            DirectBuffer message = archiveReply.message();
+            completeRead(pending, archiveReply.position(), message, 0, message.capacity());
+        } else if (archiveReply != null) {
+            scheduleRetry(pending);
+        } else if (pending.historyQuery != null && templateId == AccountReplyDecoder.TEMPLATE_ID) {
             pending.isAccountChecked = true;
             sendQuery(pending);
         } else if (pending.historyQuery != null && templateId == QueryErrorDecoder.TEMPLATE_ID) {
@@ -253,6 +266,20 @@ final class ReadService {
         } else {
             completeRead(pending, position, buffer, offset, length);
         }
+    }
+
+    private void onArchiveReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {
+        PendingRead pending = readsByQueryId.get(queryId);
+        if (pending == null
+                || position <= Math.max(pending.minPosition, parts.cluster().getSyncedPosition())) {
+            onFollowerReply(queryId, position, buffer, offset, length);
+            return;
+        }
+        byte[] message = new byte[length];
+        buffer.getBytes(offset, message);
+        pending.archiveReply = new ArchiveReply(position, new UnsafeBuffer(message));
+        pending.minPosition = AWAITING_LEADER;
+        sendQuery(pending);
     }
 
     void onFollowerReply(long queryId, long position, DirectBuffer buffer, int offset, int length) {

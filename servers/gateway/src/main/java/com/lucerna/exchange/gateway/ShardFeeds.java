@@ -39,7 +39,8 @@ final class ShardFeeds {
                 context.shardId(),
                 context.historyId(),
                 new RelayNetwork(context.network(), gateway::deriveObserverKey),
-                context.clock());
+                context.clock(),
+                context.gate());
         nextPublishNs = context.clock().nanoTime();
         long maxReplayQueueBytes = Math.min(gateway.getSettings().maxClientQueueBytes() / 2, MAX_REPLAY_QUEUE_BYTES);
         var dispatcher = new ReplyDispatcher(listener);

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.gateway.cluster.ClusterEndpoints;
-import com.lucerna.exchange.gateway.cluster.GenerationRecord;
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
 import com.lucerna.exchange.gateway.cluster.Watermark;
 import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.gateway.cluster.WitnessState;
 import com.lucerna.exchange.gateway.feed.FeedSource;
 import com.lucerna.exchange.protocol.ApiKey;
 import com.lucerna.exchange.protocol.sbe.LoginOutputEncoder;
@@ -34,9 +35,10 @@ final class ShardFixture {
     final MemoryNetwork network = new MemoryNetwork();
     final List<TestOperator> operators = new ArrayList<>();
     final ArrayDeque<MemoryNetwork.MemoryLink> relayLinks = new ArrayDeque<>();
+    final WatermarkStore store;
     final GatewayShard shard;
     TestOperator leader;
-    Watermark savedWatermark;
+    boolean isDiskStalled;
     BooleanSupplier isFeedLinkServed = () -> true;
     int accountId = 9;
     int requestsPerSecond = 1_000_000;
@@ -62,7 +64,6 @@ final class ShardFixture {
             List<FeedSource> relays,
             ExchangeHistory history,
             GatewaySettings settings) {
-        savedWatermark = watermark;
         List<ClusterEndpoints> clusters = new ArrayList<>();
         for (int generation = 1; generation <= 2; generation++) {
             List<ClusterEndpoints.OperatorEndpoints> endpoints = new ArrayList<>();
@@ -74,26 +75,7 @@ final class ShardFixture {
             }
             clusters.add(new ClusterEndpoints(generation, endpoints));
         }
-        var store = new WatermarkStore() {
-            @Override
-            public Watermark load() {
-                return savedWatermark;
-            }
-
-            @Override
-            public Writer createWriter() {
-                return (generation, term, logIndex, position) ->
-                        savedWatermark = new Watermark(generation, term, logIndex, position);
-            }
-
-            @Override
-            public List<GenerationRecord> loadGenerations() {
-                return List.of();
-            }
-
-            @Override
-            public void saveGeneration(GenerationRecord record) {}
-        };
+        store = new WatermarkStore(WitnessState.EMPTY.addEntry(watermark, ReleasedHash.NONE), this::syncUnlessStalled);
         var address = InetSocketAddress.createUnresolved("gateway", 1);
         var gateway = new Gateway(
                 gatewayIndex,
@@ -198,8 +180,23 @@ final class ShardFixture {
     }
 
     void runUntilIdle() {
+        syncUnlessStalled();
         while (shard.doWork() > 0) {
             Thread.onSpinWait();
+        }
+    }
+
+    private void syncUnlessStalled() {
+        if (!isDiskStalled) {
+            syncState();
+        }
+    }
+
+    /** Completes one sync, if any is due. */
+    void syncState() {
+        WitnessState state = store.findUnsyncedState();
+        if (state != null) {
+            store.markSynced(state);
         }
     }
 

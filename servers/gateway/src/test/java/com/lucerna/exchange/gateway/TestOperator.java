@@ -103,8 +103,19 @@ final class TestOperator {
     /** Sends all {@code replies} for each query. */
     void answerQueries(List<byte[]> replies) {
         readFrames();
-        queryIds.forEach(queryId -> replies.forEach(reply -> orderLink.deliver(encodeReply(queryId, position, reply))));
+        queryIds.forEach(queryId -> replies.forEach(reply -> orderLink.deliver(encodeVerifiedReply(queryId, reply))));
         queryIds.clear();
+    }
+
+    private byte[] encodeVerifiedReply(long queryId, byte[] reply) {
+        return encode(
+                new LinkReplyEncoder(),
+                encoder -> encoder.readId(queryId)
+                        .position(position)
+                        .generation(generation)
+                        .term(term)
+                        .logIndex(100 + position)
+                        .putReply(reply, 0, reply.length));
     }
 
     static byte[] encodeReply(long queryId, long position, byte[] reply) {

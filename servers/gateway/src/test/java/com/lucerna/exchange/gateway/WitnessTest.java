@@ -55,7 +55,7 @@ class WitnessTest {
     void reportsTheSavedWatermarkAfterARestart() {
         ShardFixture fixture = ShardFixture.createStarted();
         fixture.logIn(1, 0);
-        var restarted = new ShardFixture(fixture.savedWatermark);
+        var restarted = new ShardFixture(fixture.store.getSyncedState().watermark());
         assertThat(askWitness(restarted, restarted.operators.get(2), 9)).containsExactly("witness term=1 index=111");
     }
 

@@ -58,7 +58,6 @@ public final class ClusterLinks {
     private final CommitProofRelay commitProofs = new CommitProofRelay();
     private final Listener listener;
     private final OperatorLink.Handler handler = new Handler();
-    private final ReleasedHash releasedHash = new ReleasedHash();
     private final OutputsDecoder outputsDecoder = new OutputsDecoder();
     private final LinkReplyDecoder replyDecoder = new LinkReplyDecoder();
     private final List<Operator> operators = new ArrayList<>();
@@ -81,14 +80,13 @@ public final class ClusterLinks {
     private long sampledPosition;
     private long minFeedPosition;
 
-    public ClusterLinks(
-            OperatorLink.Context context, ClusterDirectory directory, WatermarkStore store, Listener listener) {
+    public ClusterLinks(OperatorLink.Context context, ClusterDirectory directory, Listener listener) {
         this.context = context;
         this.directory = directory;
         this.listener = listener;
         standbyProbes = new StandbyProbes(context);
         long nowNs = context.clock().nanoTime();
-        witness = new Witness(store);
+        witness = context.gate().getWitness();
         liveness = new LeaderLiveness(context.clock());
         generation = witness.getWatermark().generation();
         term = witness.getWatermark().term();
@@ -103,20 +101,23 @@ public final class ClusterLinks {
         return leader != null && leader.isResponsive(context.clock().nanoTime()) ? leader : null;
     }
 
-    /** Returns the time since the last frame from a leader, or since the start. */
+    /** Returns the time since the last frame from a leader, or since the start. A stalled sync withholds the frames, so it counts too. */
     public long getLeaderSilenceNs() {
-        return context.clock().nanoTime() - lastLeaderContactNs;
+        return Math.max(
+                context.clock().nanoTime() - lastLeaderContactNs, context.gate().getStallNs());
     }
 
     /** Returns the time since the last frame, on any link, from an elected leader. It may still be executing its backlog. */
     public long getMajoritySilenceNs() {
-        return liveness.getSilenceNs();
+        return Math.max(liveness.getSilenceNs(), context.gate().getStallNs());
     }
 
-    /** Returns whether every operator is silent, which suggests that this gateway is cut off. */
+    /** Returns whether every operator is silent, which suggests that this gateway is cut off, or its disk is stalled. */
     public boolean isIsolated(long nowNs) {
-        return getLeaderSilenceNs() >= OperatorLink.SILENCE_THRESHOLD_NS
-                && operators.stream().noneMatch(operator -> operator.orderLink().isResponsive(nowNs));
+        return context.gate().getStallNs() >= OperatorLink.SILENCE_THRESHOLD_NS
+                || (getLeaderSilenceNs() >= OperatorLink.SILENCE_THRESHOLD_NS
+                        && operators.stream()
+                                .noneMatch(operator -> operator.orderLink().isResponsive(nowNs)));
     }
 
     /** Stops a time in which this shard did not run from counting as the leader's silence. */
@@ -141,21 +142,19 @@ public final class ClusterLinks {
         return witness.getWatermark();
     }
 
-    /** Witnesses the release of what this verified entry covers, or returns false if its term has been superseded. */
-    public boolean tryRelease(int entryGeneration, long entryTerm, long logIndex, long position) {
-        if (!witness.isTermCurrent(entryGeneration, entryTerm)) {
-            return false;
-        }
-        witness.recordRelease(entryGeneration, entryTerm, logIndex, position);
-        return true;
+    /** Returns an input position whose outputs may be released without a further sync. */
+    public long getSyncedPosition() {
+        return context.gate().getSyncedPosition();
     }
 
-    /** Witnesses a reply and returns its length, or returns 0, as for an empty reply, if it may not be released. */
-    public int releaseReply(LinkReplyDecoder reply) {
-        int length = reply.replyLength();
-        return length > 0 && tryRelease(reply.generation(), reply.term(), reply.logIndex(), reply.position())
-                ? length
-                : 0;
+    /** Returns whether outputs that were verified in this term may still be released. */
+    public boolean isTermCurrent(int entryGeneration, long entryTerm) {
+        return witness.isTermCurrent(entryGeneration, entryTerm);
+    }
+
+    /** Returns the length of a reply, or 0, as for an empty reply, if it may not be released. */
+    public int getReleasableLength(LinkReplyDecoder reply) {
+        return isTermCurrent(reply.generation(), reply.term()) ? reply.replyLength() : 0;
     }
 
     /** Returns how often the leader's time has stepped away from the estimate. */
@@ -349,8 +348,7 @@ public final class ClusterLinks {
     }
 
     private void onOutputs(OutputsDecoder outputs) {
-        if (tryRelease(outputs.generation(), outputs.term(), outputs.logIndex(), outputs.position())) {
-            releasedHash.recordOutputs(outputs);
+        if (isTermCurrent(outputs.generation(), outputs.term())) {
             listener.onOutputs(
                     outputs.buffer(), outputs.limit() + OutputsDecoder.recordsHeaderLength(), outputs.recordsLength());
         }
@@ -362,7 +360,7 @@ public final class ClusterLinks {
                 reply.position(),
                 reply.buffer(),
                 reply.limit() + LinkReplyDecoder.replyHeaderLength(),
-                releaseReply(reply));
+                getReleasableLength(reply));
     }
 
     private void onWitnessRequest(OperatorLink source, WitnessRequestDecoder request) {
@@ -379,15 +377,28 @@ public final class ClusterLinks {
     }
 
     private void sendWitnessReply(OperatorLink target, int requestGeneration) {
-        target.send(witness.encodeReply(requestGeneration, target.begin(new WitnessReplyEncoder()))
-                .activeGeneration(generation));
-        target.flush();
+        GenerationRecord record = witness.getGenerationRecord(requestGeneration);
+        int activeGeneration = generation;
+        context.gate().holdReply(() -> {
+            target.send(target.begin(new WitnessReplyEncoder())
+                    .generation(requestGeneration)
+                    .term(record.adoptedTerm())
+                    .releasedTerm(record.term())
+                    .releasedLogIndex(record.logIndex())
+                    .activeGeneration(activeGeneration));
+            target.flush();
+        });
     }
 
     private final class Handler implements OperatorLink.Handler {
         @Override
         public void completeHello(int receiverGeneration, ShardHelloEncoder hello) {
-            releasedHash.encodeHash(receiverGeneration, hello);
+            witness.encodeHash(receiverGeneration, hello);
+        }
+
+        @Override
+        public boolean releasesOutputs(OperatorLink source) {
+            return true;
         }
 
         @Override

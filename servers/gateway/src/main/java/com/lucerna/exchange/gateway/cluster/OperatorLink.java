@@ -51,6 +51,11 @@ public final class OperatorLink {
         /** Sets the optional fields of a hello to an operator of {@code generation}. */
         default void completeHello(int generation, ShardHelloEncoder hello) {}
 
+        /** Returns whether the frames of {@code source} reach clients, so that they must pass the {@link ReleaseGate}. */
+        default boolean releasesOutputs(OperatorLink source) {
+            return false;
+        }
+
         void onOpen(OperatorLink source);
 
         /** Delivers a frame. An {@code OperatorStatus} has already been applied to {@code source}. */
@@ -60,7 +65,7 @@ public final class OperatorLink {
     }
 
     /** What all links of one shard share. */
-    public record Context(int shardId, long historyId, Network network, NanoClock clock) {
+    public record Context(int shardId, long historyId, Network network, NanoClock clock, ReleaseGate gate) {
         /** Returns a number that differs by one between neighboring shards and between neighboring gateways. */
         public int getSpreadIndex() {
             return shardId / Limits.MAX_SHARDS_PER_GATEWAY + shardId % Limits.MAX_SHARDS_PER_GATEWAY;
@@ -119,7 +124,9 @@ public final class OperatorLink {
 
     /** Connects when a reconnect is due, and drops a connection that has been silent for too long. */
     public void pollTimers(long nowNs) {
-        if (link != null) {
+        if (context.gate().isClosed()) {
+            disconnect("the watermark is not synced");
+        } else if (link != null) {
             if (nowNs - lastReceiveNs > SILENCE_TIMEOUT_NS) {
                 disconnect("no frame for timeoutMs=" + NANOSECONDS.toMillis(SILENCE_TIMEOUT_NS));
             }
@@ -265,6 +272,13 @@ public final class OperatorLink {
         return timeMs;
     }
 
+    /** Drops the frame if {@code connection} has closed since its arrival, like one that was still in flight. */
+    void deliverFrame(Link connection, DirectBuffer buffer, int offset) {
+        if (connection.equals(link)) {
+            handler.onMessage(this, Messages.getTemplateId(buffer, offset), buffer, offset);
+        }
+    }
+
     private void applyStatus(OperatorStatusDecoder status) {
         role = status.role();
         admission = status.admission();
@@ -322,7 +336,10 @@ public final class OperatorLink {
                 }
                 applyStatus(statusDecoder);
             }
-            handler.onMessage(OperatorLink.this, templateId, buffer, offset);
+            if (!handler.releasesOutputs(OperatorLink.this)
+                    || !context.gate().holdFrame(OperatorLink.this, source, templateId, buffer, offset, length)) {
+                deliverFrame(source, buffer, offset);
+            }
         }
 
         @Override

@@ -1,24 +1,57 @@
 package com.lucerna.exchange.gateway.cluster;
 
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a gateway's shards have witnessed across restarts. Shard threads call it concurrently. A save does not
- * block, and survives the end of the process from the moment that it returns. It reaches the disk in the background.
+ * Passes what the shards have witnessed to the one thread that syncs it, and tells them what is durable. No call blocks, and
+ * one sync covers the changes of all shards since the previous one.
  */
-public interface WatermarkStore {
-    /** Saves one shard's watermarks, each later than the one before. */
-    interface Writer {
-        void saveWatermark(int generation, long term, long logIndex, long position);
+public final class WatermarkStore {
+    private final AtomicReference<WitnessState> latestState;
+    private final Runnable wakeSyncThread;
+    private final List<Runnable> syncListeners = new CopyOnWriteArrayList<>();
+    private volatile WitnessState syncedState;
+
+    /** {@code initialState} must be durable. */
+    public WatermarkStore(WitnessState initialState, Runnable wakeSyncThread) {
+        this.wakeSyncThread = wakeSyncThread;
+        latestState = new AtomicReference<>(initialState);
+        syncedState = initialState;
     }
 
-    /** Returns the highest watermark known, or {@link Watermark#NONE}. */
-    Watermark load();
+    /** Runs {@code listener} on the sync thread after each sync. */
+    public void addSyncListener(Runnable listener) {
+        syncListeners.add(listener);
+    }
 
-    Writer createWriter();
+    /** Returns the state that the sync thread must save, or null if all is durable. */
+    public @Nullable WitnessState findUnsyncedState() {
+        WitnessState state = latestState.get();
+        return state.version() > syncedState.version() ? state : null;
+    }
 
-    List<GenerationRecord> loadGenerations();
+    /** Reports that {@code state}, from {@link #findUnsyncedState}, would survive a power loss. */
+    public void markSynced(WitnessState state) {
+        syncedState = state;
+        syncListeners.forEach(Runnable::run);
+    }
 
-    /** Merges {@code record} with the stored one of its generation. */
-    void saveGeneration(GenerationRecord record);
+    public WitnessState getSyncedState() {
+        return syncedState;
+    }
+
+    WitnessState getLatestState() {
+        return latestState.get();
+    }
+
+    /** Any thread may call it. {@code change} may run more than once. */
+    public void updateState(UnaryOperator<WitnessState> change) {
+        if (latestState.updateAndGet(change).version() > syncedState.version()) {
+            wakeSyncThread.run();
+        }
+    }
 }

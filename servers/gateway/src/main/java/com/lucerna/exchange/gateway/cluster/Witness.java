@@ -1,16 +1,16 @@
 package com.lucerna.exchange.gateway.cluster;
 
-import com.lucerna.exchange.protocol.sbe.WitnessReplyEncoder;
+import com.lucerna.exchange.protocol.sbe.ShardHelloEncoder;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Remembers what a shard has released. A recovering operator cannot tell whether its disk was rolled back, so it asks
- * the gateways, which released the acknowledgments, before it votes.
+ * the gateways, which released the acknowledgments, before it votes. An entry counts as released from its arrival, although
+ * the {@link ReleaseGate} still holds its outputs.
  */
 final class Witness {
     private final WatermarkStore store;
-    private final WatermarkStore.Writer watermarkWriter;
     private final Long2LongHashMap adoptedTermsByGeneration = new Long2LongHashMap(0);
     private final Int2ObjectHashMap<Watermark> commitsByGeneration = new Int2ObjectHashMap<>();
     private int generation;
@@ -20,13 +20,12 @@ final class Witness {
 
     Witness(WatermarkStore store) {
         this.store = store;
-        Watermark saved = store.load();
+        Watermark saved = store.getLatestState().watermark();
         generation = saved.generation();
         term = saved.term();
         logIndex = saved.logIndex();
         position = saved.position();
-        watermarkWriter = store.createWriter();
-        for (GenerationRecord record : store.loadGenerations()) {
+        for (GenerationRecord record : store.getLatestState().generations()) {
             if (record.adoptedTerm() > 0) {
                 adoptedTermsByGeneration.put(record.generation(), record.adoptedTerm());
             }
@@ -48,14 +47,14 @@ final class Witness {
         return outputTerm >= adoptedTermsByGeneration.get(outputGeneration);
     }
 
-    void recordRelease(int outputGeneration, long outputTerm, long outputLogIndex, long outputPosition) {
-        position = Math.max(position, outputPosition);
-        if (Watermark.isAfter(outputGeneration, outputTerm, outputLogIndex, generation, term, logIndex)) {
-            generation = outputGeneration;
-            term = outputTerm;
-            logIndex = outputLogIndex;
-            watermarkWriter.saveWatermark(generation, term, logIndex, position);
+    void recordRelease(Watermark entry, ReleasedHash hash) {
+        position = Math.max(position, entry.position());
+        if (Watermark.isAfter(entry.generation(), entry.term(), entry.logIndex(), generation, term, logIndex)) {
+            generation = entry.generation();
+            term = entry.term();
+            logIndex = entry.logIndex();
         }
+        store.updateState(state -> state.addEntry(getWatermark(), hash));
     }
 
     /** Remembers a committed entry that has effects outside its cluster, unless its term has been superseded. */
@@ -63,9 +62,9 @@ final class Witness {
         var entry = new Watermark(entryGeneration, entryTerm, entryIndex, 0);
         if (isTermCurrent(entryGeneration, entryTerm) && entry.isAfter(getWitnessedEntry(entryGeneration))) {
             commitsByGeneration.put(entryGeneration, entry);
-            store.saveGeneration(new GenerationRecord(entryGeneration, 0, entryTerm, entryIndex));
+            saveGeneration(new GenerationRecord(entryGeneration, 0, entryTerm, entryIndex));
             if (entryGeneration == generation) {
-                recordRelease(entryGeneration, entryTerm, entryIndex, 0);
+                recordRelease(entry, ReleasedHash.NONE);
             }
         }
     }
@@ -74,16 +73,23 @@ final class Witness {
     void adoptTerm(int requestGeneration, long requestTerm) {
         if (requestTerm > adoptedTermsByGeneration.get(requestGeneration)) {
             adoptedTermsByGeneration.put(requestGeneration, requestTerm);
-            store.saveGeneration(new GenerationRecord(requestGeneration, requestTerm, 0, 0));
+            saveGeneration(new GenerationRecord(requestGeneration, requestTerm, 0, 0));
         }
     }
 
-    WitnessReplyEncoder encodeReply(int requestGeneration, WitnessReplyEncoder reply) {
+    /** Returns the present promises to the operators of that generation. */
+    GenerationRecord getGenerationRecord(int requestGeneration) {
         Watermark entry = getWitnessedEntry(requestGeneration);
-        return reply.generation(requestGeneration)
-                .term(adoptedTermsByGeneration.get(requestGeneration))
-                .releasedTerm(entry.term())
-                .releasedLogIndex(entry.logIndex());
+        return new GenerationRecord(
+                requestGeneration, adoptedTermsByGeneration.get(requestGeneration), entry.term(), entry.logIndex());
+    }
+
+    void encodeHash(int receiverGeneration, ShardHelloEncoder hello) {
+        store.getLatestState().hash().encodeHash(receiverGeneration, hello);
+    }
+
+    private void saveGeneration(GenerationRecord record) {
+        store.updateState(state -> state.addGeneration(record));
     }
 
     private Watermark getWitnessedEntry(int entryGeneration) {

@@ -12,6 +12,7 @@ import com.lucerna.exchange.gateway.Gateway;
 import com.lucerna.exchange.gateway.GatewayExtension;
 import com.lucerna.exchange.gateway.GatewaySettings;
 import com.lucerna.exchange.gateway.GatewayShard;
+import com.lucerna.exchange.gateway.cluster.WatermarkStore;
 import com.lucerna.exchange.gateway.feed.RelayTree;
 import com.lucerna.exchange.settlement.HttpRegistry;
 import com.lucerna.exchange.settlement.RegistryJson;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.SystemNanoClock;
 import org.slf4j.Logger;
@@ -44,6 +46,7 @@ final class GatewayServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
     private static final long DIRECTORY_INTERVAL_MS = 200;
     private static final long WATERMARK_INTERVAL_MS = 1_000;
+    private static final long SYNC_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SECRETS_INTERVAL_MS = 50;
     private static final long DRAIN_POLL_INTERVAL_MS = 5;
 
@@ -82,12 +85,17 @@ final class GatewayServer implements AutoCloseable {
         DirectoryOwner.describeServer(deployment, nodeName).claimDirectory(dataDirectory);
         lockDirectory(dataDirectory);
 
-        var watermarkStore = new FileWatermarkStore(dataDirectory);
-        resources.push(watermarkStore);
+        var syncLoop = new AgentLoop("gateway-sync")
+                .setMaxBlockNs(SYNC_RETRY_INTERVAL_NS)
+                .setPollingPolicy(new ShortTimeSlice());
+        var syncer = new WatermarkSyncer(dataDirectory, syncLoop::wake);
+        resources.push(syncLoop);
+        syncLoop.start(syncer);
+        WatermarkStore watermarkStore = syncer.getStore();
         HttpRegistry registry = HttpRegistry.createClient(deployment, nodeName);
         var directory = new RegistryClusterDirectory(deployment, dataDirectory, registry::getClusters);
         startPeriodicTask("gateway-directory", directory::refresh, DIRECTORY_INTERVAL_MS);
-        startPeriodicTask("gateway-watermark", watermarkStore::writeFile, WATERMARK_INTERVAL_MS);
+        startPeriodicTask("gateway-watermark", syncer::saveJsonFile, WATERMARK_INTERVAL_MS);
 
         var metrics = new Metrics();
         var gateway = new Gateway(
@@ -102,7 +110,7 @@ final class GatewayServer implements AutoCloseable {
                 .toList());
         gateway.setRelays(RelayTree.listSources(deployment.exchange(), gatewayIndex));
 
-        startShards(gateway, config.shardCount(), TlsCredentials.load(deployment, nodeName));
+        startShards(gateway, watermarkStore, config.shardCount(), TlsCredentials.load(deployment, nodeName));
         for (GatewayExtension extension : ServiceLoader.load(GatewayExtension.class)) {
             extension.start(
                     deployment, gatewayIndex, metrics, gateway.getMasterSecrets(), this::createExtensionNetwork);
@@ -149,7 +157,8 @@ final class GatewayServer implements AutoCloseable {
         }
     }
 
-    private void startShards(Gateway gateway, int shardCount, TlsCredentials credentials) {
+    private void startShards(
+            Gateway gateway, WatermarkStore watermarkStore, int shardCount, TlsCredentials credentials) {
         gateway.setShardCount(shardCount);
         // In the order of their indexes, each trading shard exists before a feed shard passes it a connection.
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
@@ -165,6 +174,7 @@ final class GatewayServer implements AutoCloseable {
             GatewayShard shard = gateway.createShard(
                     shardIndex, shardNetworks.getLast(), SystemNanoClock.INSTANCE, new SecureRandom());
             shards.add(shard);
+            watermarkStore.addSyncListener(loop::wake);
             loop.start(shard);
         }
     }

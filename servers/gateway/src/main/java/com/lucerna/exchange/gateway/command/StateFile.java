@@ -61,11 +61,6 @@ final class StateFile<T> {
         }
     }
 
-    /** Returns false if the last save failed. */
-    synchronized boolean isSaved() {
-        return !isFailing;
-    }
-
     /** One sector is overwritten atomically. A rename would commit the file system's journal, which stalls log syncs. */
     private void replaceContent(byte[] content) throws IOException {
         if (content.length == SECTOR_BYTES && Files.exists(file) && Files.size(file) == SECTOR_BYTES) {

@@ -218,7 +218,7 @@ public final class Feeds {
     }
 
     private void onRecords(OperatorLink link, FeedChannel channel, StreamRecordsDecoder records) {
-        if (!cluster.tryRelease(records.generation(), records.term(), records.logIndex(), records.position())) {
+        if (!cluster.isTermCurrent(records.generation(), records.term())) {
             if (records.recordsLength() > 0) {
                 link.disconnect("its records are of the superseded term=" + records.term());
             }
@@ -263,7 +263,7 @@ public final class Feeds {
 
     private void onReply(FeedChannel channel, LinkReplyDecoder reply) {
         int offset = reply.limit() + LinkReplyDecoder.replyHeaderLength();
-        int length = cluster.releaseReply(reply);
+        int length = cluster.getReleasableLength(reply);
         if (DepthFeed.ownsQuery(reply.readId())) {
             depth.onReply(reply.readId(), reply.buffer(), offset, length);
         } else if (SequenceQuery.ownsQuery(reply.readId())) {
@@ -292,6 +292,11 @@ public final class Feeds {
                 return liveChannel;
             }
             return bulkChannel.owns(link) ? bulkChannel : null;
+        }
+
+        @Override
+        public boolean releasesOutputs(OperatorLink link) {
+            return findChannel(link) != null;
         }
 
         @Override

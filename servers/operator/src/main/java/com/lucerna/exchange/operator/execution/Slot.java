@@ -62,6 +62,7 @@ public final class Slot {
     public boolean isVerified;
     public long verifiedTerm;
     public long verifiedIndex;
+    public long verifiedHashPrefix;
 
     Buffers buffers;
 

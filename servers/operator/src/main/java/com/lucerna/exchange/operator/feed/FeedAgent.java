@@ -170,6 +170,7 @@ public final class FeedAgent extends FrameListener implements Agent {
             return;
         }
         watermark.setEntry(slot.verifiedTerm, slot.verifiedIndex);
+        watermark.setHashPrefix(slot.verifiedHashPrefix);
         if (slot.hasEffect) {
             timeMs = slot.timeMs;
             router.routeOutputs(

@@ -89,7 +89,8 @@ final class FeedLink {
                 .position(sentAddressesByReplay.isEmpty() ? position : 0)
                 .generation(watermark.getGeneration())
                 .term(watermark.getTerm())
-                .logIndex(watermark.getIndex());
+                .logIndex(watermark.getIndex())
+                .hashPrefix(watermark.getHashPrefix());
         records.sendFrame(link);
     }
 }

@@ -98,6 +98,8 @@ final class StreamRouter {
             nextSequence = history.getSequence(oldestAddress);
             completePosition = history.getPosition(oldestAddress) - 1;
         }
+        // The start reveals a sequence number, so the gateway must first witness the entry that covers it.
+        subscriber.sendRecords(0);
         writer.begin(startEncoder).stream(kind)
                 .key(key)
                 .nextSequence(isFills ? 0 : nextSequence)

@@ -33,6 +33,7 @@ public final class FrameWriter {
                 .generation(watermark.getGeneration())
                 .term(watermark.getTerm())
                 .logIndex(watermark.getIndex())
+                .hashPrefix(watermark.getHashPrefix())
                 .putReply(reply, 0, length);
         send(link, replyEncoder);
     }

@@ -55,6 +55,7 @@ public final class OutputReleaser {
             }
             slot.verifiedTerm = watermark.getTerm();
             slot.verifiedIndex = watermark.getIndex();
+            slot.verifiedHashPrefix = watermark.getHashPrefix();
             answerGateways(slot);
             pipeline.markReleased(slot);
         }

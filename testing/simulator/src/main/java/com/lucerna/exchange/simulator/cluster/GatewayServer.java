@@ -15,13 +15,11 @@ import java.util.List;
 
 /** A production gateway. */
 public final class GatewayServer extends Server {
-    /** A gateway syncs its watermark at the multiples of this time. */
-    public static final long SYNC_INTERVAL_MS = 200;
-
     private final int index;
     private final ClusterDirectory directory;
     private final List<GatewayShard> shards = new ArrayList<>();
-    private SimulatedWatermarkStore watermarkStore = new SimulatedWatermarkStore(scheduler);
+    private final SimulatedWitnessDisk disk =
+            new SimulatedWitnessDisk(scheduler, environment.shape().syncNs());
 
     public GatewayServer(Environment environment, int index, ClusterDirectory directory) {
         super(
@@ -41,7 +39,7 @@ public final class GatewayServer extends Server {
                 List.of(environment.identity().getMasterSecret()),
                 GatewaySettings.SMALL,
                 directory,
-                watermarkStore,
+                disk.openStore(process),
                 new Metrics());
         gateway.setRelays(RelayTree.listSources(environment.identity().getConfig(), index));
         gateway.setShardCount(config.shardCount());
@@ -56,15 +54,15 @@ public final class GatewayServer extends Server {
         }
     }
 
-    @Override
-    void onPowerLoss() {
-        watermarkStore.dropUnsyncedSaves();
+    /** Completes no sync until the returned action runs. */
+    public Runnable stallDisk() {
+        return disk.stallWrites();
     }
 
     /** Kills the gateway and empties its disk; the returned action starts it. */
     public Runnable wipeDisk() {
         Runnable restart = kill();
-        watermarkStore = new SimulatedWatermarkStore(scheduler);
+        disk.wipeState();
         return restart;
     }
 

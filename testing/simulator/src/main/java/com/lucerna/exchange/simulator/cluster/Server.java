@@ -36,9 +36,6 @@ public abstract class Server {
     /** Returns whether a fault that was injected entitles the program to stop with {@code failure}. */
     abstract boolean isFailureExpected(Throwable failure);
 
-    /** Drops the unsynced writes that are on no simulated disk. */
-    void onPowerLoss() {}
-
     public final Host getHost() {
         return host;
     }
@@ -77,9 +74,7 @@ public abstract class Server {
 
     /** Cuts the host's power until the returned action runs. */
     public final Runnable cutPower() {
-        Runnable restart = stopProcess(SimulatedProcess::cutPower);
-        onPowerLoss();
-        return restart;
+        return stopProcess(SimulatedProcess::cutPower);
     }
 
     private Runnable stopProcess(Consumer<SimulatedProcess> action) {

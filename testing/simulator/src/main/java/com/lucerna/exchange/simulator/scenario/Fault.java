@@ -86,9 +86,4 @@ public enum Fault {
     boolean losesData() {
         return canRollBack() || this == WIPE_DISK;
     }
-
-    /** Returns whether the fault defeats the detection of a simultaneous rollback (docs/recovery.md, Limits). */
-    boolean hidesRollback() {
-        return this == GATEWAY_POWER_LOSS;
-    }
 }

@@ -70,7 +70,7 @@ final class FaultSchedules {
         double keptShare = random.nextDouble(0.1, 0.7);
         List<Fault> faults = new ArrayList<>(List.of(hasRollbacks ? Fault.ROLL_BACK_DISK : Fault.KILL));
         for (Fault fault : Fault.values()) {
-            if (random.nextDouble() < keptShare && !(hasRollbacks ? fault.hidesRollback() : fault.canRollBack())) {
+            if (random.nextDouble() < keptShare && (hasRollbacks || !fault.canRollBack())) {
                 faults.add(fault);
             }
         }

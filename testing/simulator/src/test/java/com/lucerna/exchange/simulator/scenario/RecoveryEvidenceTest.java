@@ -4,7 +4,6 @@ import static com.lucerna.exchange.simulator.scenario.Scripts.assertPasses;
 import static com.lucerna.exchange.simulator.scenario.Scripts.listHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import java.util.List;
@@ -15,6 +14,9 @@ import org.junit.jupiter.api.Test;
 class RecoveryEvidenceTest {
     private static final long LONG_EPOCH_MS = 2_000;
     private static final long SHORT_EPOCH_MS = 500;
+
+    /** The lost orders lie between two multiples of this time, so a gateway that synced only at those would forget them. */
+    private static final long ALIGNMENT_MS = 200;
 
     private static Runnable injectOnGateways(Simulation simulation, Function<GatewayServer, Runnable> fault) {
         return FaultInjector.combineActions(
@@ -29,10 +31,10 @@ class RecoveryEvidenceTest {
             simulation.waitUntilHealthy();
             simulation.workload.setTrading(true);
             long nowMs = simulation.environment.scheduler().getNowMs();
-            simulation.runForMs(3 * GatewayServer.SYNC_INTERVAL_MS - nowMs % GatewayServer.SYNC_INTERVAL_MS + 1);
+            simulation.runForMs(3 * ALIGNMENT_MS - nowMs % ALIGNMENT_MS + 1);
             simulation.getActiveCluster().saveDiskImages();
             Runnable startLagging = followers.getLast().kill();
-            simulation.runForMs(GatewayServer.SYNC_INTERVAL_MS / 2);
+            simulation.runForMs(ALIGNMENT_MS / 2);
 
             simulation.environment.executions().allowRevokedCommits();
             Runnable startHolder = holder.kill();
@@ -73,13 +75,8 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "kb02", message = "Violation[promise=P2")
     void gatewaysRememberWhatTheyReleasedJustBeforeAPowerLoss() {
-        try {
-            checkRollbackIsExposed(simulation -> restartGateways(simulation, GatewayServer::cutPower));
-        } catch (AssertionError traced) {
-            throw new AssertionError(traced.getCause());
-        }
+        checkRollbackIsExposed(simulation -> restartGateways(simulation, GatewayServer::cutPower));
     }
 
     @Test

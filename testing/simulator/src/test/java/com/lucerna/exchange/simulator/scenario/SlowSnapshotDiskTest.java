@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.OperatorReport;
+import com.lucerna.exchange.simulator.cluster.GatewayServer;
 import com.lucerna.exchange.simulator.cluster.OperatorServer;
 import com.lucerna.exchange.simulator.cluster.Shape;
 import com.lucerna.exchange.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,18 +72,23 @@ class SlowSnapshotDiskTest {
 
     @Test
     void noOperatorServesADifferentReplayOfOutputsReleasedDuringAStall() {
-        assertDifferentReplayIsNotServed(/* areGatewaysRestarted= */ false);
+        assertDifferentReplayIsNotServed(_ -> {});
+    }
+
+    @Test
+    void noOperatorServesADifferentReplayAfterTheGatewaysRestartToo() {
+        assertDifferentReplayIsNotServed(gateway -> gateway.cutPower().run());
     }
 
     @Test
     @ExpectedFailure(
             bug = "engine-01-unchecked-replay-tail",
             message = "the verified position of a replay that differs")
-    void noOperatorServesADifferentReplayAfterTheGatewaysRestartToo() {
-        assertDifferentReplayIsNotServed(/* areGatewaysRestarted= */ true);
+    void noOperatorAcceptsADifferentReplayWhileTheGatewaysAreDown() {
+        assertDifferentReplayIsNotServed(GatewayServer::kill);
     }
 
-    private static void assertDifferentReplayIsNotServed(boolean areGatewaysRestarted) {
+    private static void assertDifferentReplayIsNotServed(Consumer<GatewayServer> gatewayFault) {
         assertPassesUntraced(createShape(3_000, 16 << 20), simulation -> {
             simulation.waitUntil(
                     "a checkpoint",
@@ -94,9 +101,7 @@ class SlowSnapshotDiskTest {
             simulation.runForMs(100);
             long releasedPosition = getLeader(simulation).createReport().verifiedPosition();
             Runnable restart = injectOnAll(simulation, OperatorServer::kill);
-            if (areGatewaysRestarted) {
-                simulation.gateways.forEach(gateway -> gateway.kill().run());
-            }
+            simulation.gateways.forEach(gatewayFault);
             repairDisks.run();
             Runnable repairEngines = injectOnAll(simulation, OperatorServer::divergeRepeatedly);
             restart.run();

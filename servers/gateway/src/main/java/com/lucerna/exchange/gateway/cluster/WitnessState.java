@@ -1,0 +1,42 @@
+package com.lucerna.exchange.gateway.cluster;
+
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * All that the shards of a gateway have witnessed. Each change gives a new state with a higher {@code version}, which counts
+ * from the start of the process.
+ */
+public record WitnessState(long version, Watermark watermark, ReleasedHash hash, List<GenerationRecord> generations) {
+    public static final WitnessState EMPTY = new WitnessState(0, Watermark.NONE, ReleasedHash.NONE, List.of());
+
+    /** The records of earlier generations are dropped beyond this count. */
+    public static final int MAX_GENERATION_COUNT = 32;
+
+    boolean coversEntry(Watermark entry, ReleasedHash entryHash) {
+        return !entry.isAfter(watermark) && hash.coversHash(entryHash);
+    }
+
+    /** Returns the state that also covers {@code entry} and {@code entryHash}, which may be this one. */
+    public WitnessState addEntry(Watermark entry, ReleasedHash entryHash) {
+        return coversEntry(entry, entryHash)
+                ? this
+                : new WitnessState(
+                        version + 1,
+                        entry.isAfter(watermark) ? entry : watermark,
+                        hash.coversHash(entryHash) ? hash : entryHash,
+                        generations);
+    }
+
+    /** Returns the state that also keeps the promises of {@code record}, which may be this one. */
+    public WitnessState addGeneration(GenerationRecord record) {
+        var recordsByGeneration = new TreeMap<Integer, GenerationRecord>();
+        generations.forEach(existing -> recordsByGeneration.put(existing.generation(), existing));
+        recordsByGeneration.merge(record.generation(), record, GenerationRecord::mergeWith);
+        if (recordsByGeneration.size() > MAX_GENERATION_COUNT) {
+            recordsByGeneration.pollFirstEntry();
+        }
+        List<GenerationRecord> merged = List.copyOf(recordsByGeneration.values());
+        return merged.equals(generations) ? this : new WitnessState(version + 1, watermark, hash, merged);
+    }
+}

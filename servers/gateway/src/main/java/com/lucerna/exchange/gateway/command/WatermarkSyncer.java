@@ -1,0 +1,110 @@
+package com.lucerna.exchange.gateway.command;
+
+import static com.lucerna.exchange.config.ConfigChecks.checkRange;
+
+import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.config.UserInputException;
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
+import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.gateway.cluster.WatermarkStore;
+import com.lucerna.exchange.gateway.cluster.WitnessState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.agrona.concurrent.Agent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads a gateway's {@link WatermarkStore}, and syncs each change on a thread of its own. A failed sync is repeated. */
+final class WatermarkSyncer implements Agent {
+    /** The contents of {@code watermark.json}, which is all that earlier releases read and write. */
+    record Saved(int formatVersion, Watermark released) {
+        Saved {
+            checkRange("format_version", formatVersion, 1, StateFile.FORMAT_VERSION);
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkSyncer.class);
+
+    private final Path dataDirectory;
+    private final WitnessFile file;
+    private final StateFile<Saved> jsonFile;
+    private final WatermarkStore store;
+    private boolean isFailing;
+
+    WatermarkSyncer(Path dataDirectory, Runnable wakeThread) throws IOException {
+        this.dataDirectory = dataDirectory;
+        file = new WitnessFile(dataDirectory);
+        jsonFile = new StateFile<>(dataDirectory.resolve("watermark.json"), Saved.class);
+        Optional<RestoredGateway> marker = RestoredGateway.findMarker(dataDirectory);
+        WitnessState state = loadState()
+                .addEntry(new Watermark(marker.map(RestoredGateway::generation).orElse(0), 0, 0, 0), ReleasedHash.NONE);
+        store = new WatermarkStore(state, wakeThread);
+        // After damage, watermark.json must be reset before a valid file makes the next start read it.
+        saveJsonFile();
+        try {
+            // What a killed process has written may be in the page cache only.
+            file.initializeFile(state);
+        } catch (IOException exception) {
+            throw new UserInputException("cannot save " + WitnessFile.FILE_NAME + " in " + dataDirectory
+                    + ", without which this gateway can release nothing: " + exception);
+        }
+        if (marker.isPresent()) {
+            RestoredGateway.deleteMarker(dataDirectory);
+        }
+    }
+
+    /** {@code watermark.json} lags by a second, so it counts only in addition to an intact file, or without one. */
+    private WitnessState loadState() throws IOException {
+        Watermark jsonWatermark = jsonFile.load().map(Saved::released).orElse(Watermark.NONE);
+        Optional<WitnessState> state = file.isPresent() ? file.loadState() : Optional.of(WitnessState.EMPTY);
+        if (state.isEmpty()) {
+            LOGGER.warn(
+                    "file={} is damaged; this gateway is no witness until it has followed a leader",
+                    dataDirectory.resolve(WitnessFile.FILE_NAME));
+        }
+        return state.map(intact -> intact.addEntry(jsonWatermark, ReleasedHash.NONE))
+                .orElse(WitnessState.EMPTY);
+    }
+
+    WatermarkStore getStore() {
+        return store;
+    }
+
+    /** Any thread may call it. */
+    void saveJsonFile() {
+        jsonFile.saveIfChanged(
+                new Saved(StateFile.FORMAT_VERSION, store.getSyncedState().watermark()));
+    }
+
+    @Override
+    public int doWork() {
+        WitnessState state = store.findUnsyncedState();
+        if (state == null) {
+            return 0;
+        }
+        try {
+            file.saveState(state);
+        } catch (IOException exception) {
+            if (!isFailing) {
+                LOGGER.error(
+                        "cannot save file={}: {}", dataDirectory.resolve(WitnessFile.FILE_NAME), exception.toString());
+            }
+            isFailing = true;
+            return 0;
+        }
+        isFailing = false;
+        store.markSynced(state);
+        return 1;
+    }
+
+    @Override
+    public void onClose() {
+        saveJsonFile();
+    }
+
+    @Override
+    public String roleName() {
+        return "gateway-sync";
+    }
+}

@@ -1,0 +1,140 @@
+package com.lucerna.exchange.gateway.command;
+
+import com.lucerna.exchange.config.DurableFiles;
+import com.lucerna.exchange.config.FileOwners;
+import com.lucerna.exchange.gateway.cluster.GenerationRecord;
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
+import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.gateway.cluster.WitnessState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * A {@link WitnessState} in one block that is overwritten in place, so that a save never waits for the file system's journal.
+ * Each record has four int64 and their CRC-32C, little endian, and lies within one sector, which a power loss leaves old or new.
+ * The watermark and the hash come first, and then the generations.
+ */
+final class WitnessFile {
+    static final String FILE_NAME = "witness-v1";
+
+    private static final int FILE_BYTES = 4096;
+    private static final int RECORD_BYTES = 64;
+    private static final int VALUE_COUNT = 4;
+    private static final int VALUES_BYTES = VALUE_COUNT * Long.BYTES;
+    private static final int FIRST_GENERATION_INDEX = 2;
+
+    private final Path directory;
+    private final Path file;
+    private final ByteBuffer block = ByteBuffer.allocate(FILE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    private final CRC32C checksum = new CRC32C();
+
+    /**
+     * The generation of each record, or 0. A generation keeps its record, because a torn write could otherwise lose it while it
+     * moves to another sector.
+     */
+    private final int[] generationsByIndex = new int[WitnessState.MAX_GENERATION_COUNT];
+
+    WitnessFile(Path directory) {
+        this.directory = directory;
+        file = directory.resolve(FILE_NAME);
+    }
+
+    boolean isPresent() {
+        return Files.exists(file);
+    }
+
+    /** Returns nothing if the file, which must exist, is damaged. */
+    Optional<WitnessState> loadState() throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        if (content.length != FILE_BYTES) {
+            return Optional.empty();
+        }
+        block.put(0, content);
+        List<long[]> records = new ArrayList<>();
+        for (int index = 0; index < FIRST_GENERATION_INDEX + generationsByIndex.length; index++) {
+            int offset = index * RECORD_BYTES;
+            if (block.getInt(offset + VALUES_BYTES) != computeChecksum(offset)) {
+                return Optional.empty();
+            }
+            records.add(new long[VALUE_COUNT]);
+            Arrays.setAll(records.getLast(), valueIndex -> block.getLong(offset + valueIndex * Long.BYTES));
+        }
+        long[] entry = records.get(0);
+        long[] hash = records.get(1);
+        WitnessState state = WitnessState.EMPTY.addEntry(
+                new Watermark((int) entry[0], entry[1], entry[2], entry[3]),
+                new ReleasedHash((int) hash[0], hash[1], hash[2], hash[3]));
+        for (int index = 0; index < generationsByIndex.length; index++) {
+            long[] values = records.get(FIRST_GENERATION_INDEX + index);
+            generationsByIndex[index] = (int) values[0];
+            if (values[0] != 0) {
+                state = state.addGeneration(new GenerationRecord((int) values[0], values[1], values[2], values[3]));
+            }
+        }
+        return Optional.of(state);
+    }
+
+    /** Creates the file if necessary. It must precede {@link #saveState}. */
+    void initializeFile(WitnessState state) throws IOException {
+        Files.write(file, encodeState(state), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        if (Files.size(file) > FILE_BYTES) {
+            Files.write(file, block.array(), StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        }
+        FileOwners.inheritOwner(file);
+        DurableFiles.syncDirectory(directory);
+    }
+
+    /** Returns once {@code state} would survive a power loss. */
+    void saveState(WitnessState state) throws IOException {
+        Files.write(file, encodeState(state), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    }
+
+    private byte[] encodeState(WitnessState state) {
+        Watermark entry = state.watermark();
+        ReleasedHash hash = state.hash();
+        putRecord(0, entry.generation(), entry.term(), entry.logIndex(), entry.position());
+        putRecord(1, hash.generation(), hash.term(), hash.logIndex(), hash.hashPrefix());
+        for (int index = 0; index < generationsByIndex.length; index++) {
+            putRecord(FIRST_GENERATION_INDEX + index, 0, 0, 0, 0);
+        }
+        for (GenerationRecord record : state.generations()) {
+            int index = FIRST_GENERATION_INDEX + assignIndex(record.generation());
+            putRecord(index, record.generation(), record.adoptedTerm(), record.term(), record.logIndex());
+        }
+        return block.array();
+    }
+
+    /** A new generation takes an unused record, or that of the earliest generation, which the state has then dropped. */
+    private int assignIndex(int generation) {
+        int earliestIndex = 0;
+        for (int index = 0; index < generationsByIndex.length; index++) {
+            if (generationsByIndex[index] == generation) {
+                return index;
+            }
+            earliestIndex = generationsByIndex[index] < generationsByIndex[earliestIndex] ? index : earliestIndex;
+        }
+        generationsByIndex[earliestIndex] = generation;
+        return earliestIndex;
+    }
+
+    private void putRecord(int index, long first, long second, long third, long fourth) {
+        int offset = index * RECORD_BYTES;
+        block.position(offset).putLong(first).putLong(second).putLong(third).putLong(fourth);
+        block.putInt(computeChecksum(offset));
+    }
+
+    private int computeChecksum(int offset) {
+        checksum.reset();
+        checksum.update(block.array(), offset, VALUES_BYTES);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,127 @@
+package com.lucerna.exchange.gateway.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lucerna.exchange.config.RestoredGateway;
+import com.lucerna.exchange.gateway.cluster.GenerationRecord;
+import com.lucerna.exchange.gateway.cluster.ReleasedHash;
+import com.lucerna.exchange.gateway.cluster.Watermark;
+import com.lucerna.exchange.gateway.cluster.WitnessState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WatermarkSyncerTest {
+    private static final Watermark WATERMARK = new Watermark(2, 1, 5, 50);
+    private static final ReleasedHash HASH = new ReleasedHash(2, 1, 4, -77);
+
+    @TempDir
+    private Path directory;
+
+    private WatermarkSyncer startSyncer() throws IOException {
+        return new WatermarkSyncer(directory, () -> {});
+    }
+
+    private WitnessState restartAndLoadState() throws IOException {
+        return startSyncer().getStore().getSyncedState();
+    }
+
+    private static void syncEntry(WatermarkSyncer syncer, Watermark entry) {
+        syncer.getStore().updateState(state -> state.addEntry(entry, HASH));
+        syncer.doWork();
+    }
+
+    @Test
+    void keepsTheHighestOfEachRecordWithoutAnOrderlyStop() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        syncer.getStore().updateState(state -> state.addGeneration(new GenerationRecord(2, 7, 0, 0)));
+        syncer.getStore().updateState(state -> state.addGeneration(new GenerationRecord(2, 0, 4, 9)));
+        syncEntry(syncer, WATERMARK);
+        syncEntry(syncer, new Watermark(1, 9, 9, 40));
+
+        WitnessState state = restartAndLoadState();
+        assertThat(state.watermark()).isEqualTo(WATERMARK);
+        assertThat(state.hash()).isEqualTo(HASH);
+        assertThat(state.generations()).containsExactly(new GenerationRecord(2, 7, 4, 9));
+    }
+
+    @Test
+    void keepsTheLatestGenerations() throws IOException {
+        for (int generation = 1; generation <= 40; generation++) {
+            var record = new GenerationRecord(generation, 7, 4, generation);
+            WatermarkSyncer syncer = startSyncer();
+            syncer.getStore().updateState(state -> state.addGeneration(record));
+            syncer.doWork();
+        }
+
+        assertThat(restartAndLoadState().generations())
+                .isEqualTo(IntStream.rangeClosed(9, 40)
+                        .mapToObj(generation -> new GenerationRecord(generation, 7, 4, generation))
+                        .toList());
+    }
+
+    @Test
+    void reportsNothingAsSyncedUntilAFailedWriteHasBeenRepeated() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        Path file = directory.resolve(WitnessFile.FILE_NAME);
+        Path movedFile = Files.move(file, directory.resolve("moved"));
+        syncEntry(syncer, WATERMARK);
+        assertThat(syncer.getStore().getSyncedState().watermark()).isEqualTo(Watermark.NONE);
+
+        Files.move(movedFile, file);
+        syncer.doWork();
+        assertThat(syncer.getStore().getSyncedState().watermark()).isEqualTo(WATERMARK);
+    }
+
+    @Test
+    void isNoWitnessAfterDamageAlthoughTheLaggingJsonFileIsIntact() throws IOException {
+        WatermarkSyncer syncer = startSyncer();
+        syncEntry(syncer, WATERMARK);
+        syncer.saveJsonFile();
+        byte[] bytes = Files.readAllBytes(directory.resolve(WitnessFile.FILE_NAME));
+        bytes[Long.BYTES] ^= 1;
+        Files.write(directory.resolve(WitnessFile.FILE_NAME), bytes);
+
+        assertThat(restartAndLoadState()).isEqualTo(WitnessState.EMPTY);
+        assertThat(restartAndLoadState()).isEqualTo(WitnessState.EMPTY);
+    }
+
+    @Test
+    void exchangesItsWatermarkWithEarlierReleasesAndSurvivesDamageOfTheirFile() throws IOException {
+        Path jsonFile = directory.resolve("watermark.json");
+        String json =
+                "{\"formatVersion\":1,\"released\":{\"generation\":2,\"term\":1,\"logIndex\":%d,\"position\":50}}";
+        Files.writeString(jsonFile, json.formatted(5));
+        WatermarkSyncer syncer = startSyncer();
+        assertThat(syncer.getStore().getSyncedState().watermark()).isEqualTo(WATERMARK);
+        syncEntry(syncer, new Watermark(2, 1, 6, 50));
+        syncer.onClose();
+        assertThat(Files.readString(jsonFile).strip()).isEqualTo(json.formatted(6));
+
+        Files.writeString(jsonFile, "format_ver");
+        assertThat(restartAndLoadState().watermark()).isEqualTo(new Watermark(2, 1, 6, 50));
+    }
+
+    @Test
+    void startsAsAWitnessOfTheRestoredClusterOnlyOnce() throws IOException {
+        new RestoredGateway(1, 2).saveMarker(directory);
+        assertThat(restartAndLoadState().watermark()).isEqualTo(new Watermark(2, 0, 0, 0));
+        assertThat(restartAndLoadState().watermark()).isEqualTo(new Watermark(2, 0, 0, 0));
+        Files.delete(directory.resolve("watermark.json"));
+        Files.delete(directory.resolve(WitnessFile.FILE_NAME));
+        assertThat(restartAndLoadState().watermark()).isEqualTo(Watermark.NONE);
+    }
+
+    @Test
+    void refusesAStartThatCannotSaveAndKeepsTheRestoreMarker() throws IOException {
+        new RestoredGateway(1, 2).saveMarker(directory);
+        Files.createSymbolicLink(directory.resolve(WitnessFile.FILE_NAME), directory.resolve("missing/file"));
+
+        assertThatThrownBy(this::startSyncer).hasMessageContaining("cannot save witness-v1");
+        assertThat(RestoredGateway.findMarker(directory)).isPresent();
+    }
+}
