@@ -41,6 +41,7 @@ public final class LogAppender {
     private long outstandingBytes;
     private long doneBytes;
     private long lastProgressNs;
+    private long lastDoneAppendNs;
 
     public LogAppender(OperatorSpec spec, RaftNode raft, Replica replica, Metrics metrics) {
         entryBytes = metrics.createHistogram("entry_bytes", "Size of the entries that this leader appends");
@@ -67,6 +68,7 @@ public final class LogAppender {
                 projectedTerm = raft.getTerm();
                 outstanding.clear();
                 outstandingBytes = 0;
+                lastDoneAppendNs = nowNs - 1;
             }
         }
         // An importing leader must not wait for verification: followers that start from later snapshots report nothing.
@@ -79,7 +81,8 @@ public final class LogAppender {
             long length = outstanding.pollLong();
             outstandingBytes -= length;
             doneBytes += length;
-            verificationNs.recordValue(nowNs - outstanding.pollLong());
+            lastDoneAppendNs = outstanding.pollLong();
+            verificationNs.recordValue(nowNs - lastDoneAppendNs);
         }
     }
 
@@ -147,6 +150,11 @@ public final class LogAppender {
 
     public long getOutstandingBytes() {
         return outstandingBytes;
+    }
+
+    /** Returns how long ago the last entry that is done was appended, or this operator became ready. */
+    long getDoneAgeNs(long nowNs) {
+        return nowNs - lastDoneAppendNs;
     }
 
     /** Returns for how long entries have been outstanding without any of them being done. */

@@ -131,11 +131,14 @@ public final class OrderPort extends FrameListener {
         boolean isNewLeader = latest.role() != status.role();
         status = latest;
         nextStatusNs = nowNs + ServingStatus.INTERVAL_NS;
-        watchdog.recordProgress(sequencer.getStallNs(nowNs), nowNs);
+        watchdog.recordProgress(sequencer.getVerifiedAgeNs(nowNs), nowNs);
         // The time in which this operator did not read does not count as the silence of a shard.
         watchdog.recordFrames(hasPaused || isReadingPaused, sequencer.isAccepting() || raft.hasLiveLeader(), nowNs);
         watchdog.recordService(sequencer.isAccepting() && !isNewLeader, latest.admission() != Admission.NONE, nowNs);
         sequencer.setOutageMs(watchdog.updateOutageMs(nowNs));
+        if (watchdog.needsBatch()) {
+            sequencer.requestBatch();
+        }
         for (Shard shard : shards) {
             checkShard(shard, nowNs);
             if (isNewLeader) {

@@ -62,6 +62,7 @@ public final class Sequencer {
     private final OutageInputEncoder outageEncoder = new OutageInputEncoder();
     private final MemoryPressureInputEncoder pressureEncoder = new MemoryPressureInputEncoder();
     private long outageMs;
+    private boolean isBatchRequested;
     private long loggedOffsetMs;
     private boolean isAccepting;
     private long acceptingTerm;
@@ -142,8 +143,13 @@ public final class Sequencer {
         outageMs = durationMs;
     }
 
-    long getStallNs(long nowNs) {
-        return isAccepting ? appender.getStallNs(nowNs) : 0;
+    /** Makes a batch due even if no input waits. */
+    void requestBatch() {
+        isBatchRequested = true;
+    }
+
+    long getVerifiedAgeNs(long nowNs) {
+        return appender.getDoneAgeNs(nowNs);
     }
 
     /** Returns the rules version under which accepted inputs execute, or 0 if none is accepted. */
@@ -201,6 +207,7 @@ public final class Sequencer {
             return false;
         }
         loggedOffsetMs = clock.getLatestOffsetMs();
+        isBatchRequested = false;
         return true;
     }
 
@@ -229,7 +236,7 @@ public final class Sequencer {
         if (outstandingCount >= BatchWindow.getMaxPartialCount(outlook.hasPendingWork(), outlook.getExecutionNs())) {
             return inputs.hasFullBatch();
         }
-        if (inputs.getQueuedBytes() > 0 || reads.needsEntry()) {
+        if (inputs.getQueuedBytes() > 0 || reads.needsEntry() || isBatchRequested) {
             return true;
         }
         long intervalMs =

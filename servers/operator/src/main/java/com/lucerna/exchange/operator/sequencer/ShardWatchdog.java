@@ -20,8 +20,18 @@ final class ShardWatchdog {
     private long tenureStartNs;
     private long lastAdmittingNs;
     private long backlogEndNs;
-    private boolean hasProgressed;
-    private boolean isInOutage;
+    private long lastVerifiedAppendNs;
+    private boolean isLeader = true;
+    private Service service = Service.AVAILABLE;
+    private long recoveryStartNs;
+    private boolean needsBatch;
+
+    private enum Service {
+        AVAILABLE,
+        UNAVAILABLE,
+        /** No fault shows, but one takes 700 ms to show. */
+        RECOVERING
+    }
 
     ShardWatchdog(Shard[] shards, long timeoutMs, long nowNs) {
         this.shards = shards;
@@ -33,9 +43,9 @@ final class ShardWatchdog {
         backlogEndNs = nowNs;
     }
 
-    /** Must begin each periodic check. {@code stallNs} is for how long no outstanding entry has been verified. */
-    void recordProgress(long stallNs, long nowNs) {
-        hasProgressed = stallNs <= nowNs - lastCheckNs;
+    /** Must begin each periodic check. {@code verifiedAgeNs} is how long ago the last verified entry was appended. */
+    void recordProgress(long verifiedAgeNs, long nowNs) {
+        lastVerifiedAppendNs = nowNs - verifiedAgeNs;
     }
 
     /**
@@ -65,6 +75,7 @@ final class ShardWatchdog {
 
     /** Records whether this operator has accepted inputs since the last check, and whether it lets gateways admit any. */
     void recordService(boolean isLeading, boolean isAdmitting, long nowNs) {
+        isLeader = isLeading;
         if (isAdmitting) {
             lastAdmittingNs = nowNs;
         }
@@ -87,8 +98,24 @@ final class ShardWatchdog {
         // A stall lasts this long before it ends the admission.
         long refusalNs = nowNs == lastAdmittingNs ? 0 : nowNs - lastAdmittingNs + Sequencer.MAX_STALL_NS;
         long outageNs = Math.max(silenceNs, refusalNs);
-        // A stall that has begun meanwhile does not show yet, so only progress ends an outage.
-        isInOutage = outageNs > Sequencer.MAX_STALL_NS || (isInOutage && !hasProgressed);
-        return isInOutage ? Math.max(1, TimeUnit.NANOSECONDS.toMillis(Math.min(outageNs, nowNs - tenureStartNs))) : 0;
+        Service previousService = service;
+        if (outageNs > Sequencer.MAX_STALL_NS || !isLeader) {
+            service = Service.UNAVAILABLE;
+        } else if (service == Service.UNAVAILABLE) {
+            service = Service.RECOVERING;
+            recoveryStartNs = nowNs;
+        } else if (lastHeardNs == nowNs && lastVerifiedAppendNs - recoveryStartNs >= 0) {
+            // A shard and a majority have both responded since the recovery began, so no second fault overlaps the first.
+            service = Service.AVAILABLE;
+        }
+        needsBatch = service != previousService && service != Service.UNAVAILABLE;
+        return service == Service.AVAILABLE
+                ? 0
+                : Math.max(1, TimeUnit.NANOSECONDS.toMillis(Math.min(outageNs, nowNs - tenureStartNs)));
+    }
+
+    /** Returns whether the last check needs a batch, to test the majority or to log the end of an outage. */
+    boolean needsBatch() {
+        return needsBatch;
     }
 }

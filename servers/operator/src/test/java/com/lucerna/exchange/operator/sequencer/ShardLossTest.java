@@ -88,7 +88,6 @@ class ShardLossTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-last-03", message = "outage at step=81")
     void outageContinuesIfTheShardFallsSilentJustBeforeTheLogAdvances() {
         var shard = new Shard(0);
         var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
@@ -106,16 +105,74 @@ class ShardLossTest {
         }
     }
 
+    /** The last frame and the first progress fall between the same two checks, in an unknown order. */
+    @Test
+    void outageContinuesIfTheFaultsOverlapByLessThanOneCheck() {
+        var shard = new Shard(0);
+        var watchdog = new ShardWatchdog(new Shard[] {shard}, 5_000, 0);
+        long stepNs = TimeUnit.MILLISECONDS.toNanos(STEP_MS);
+        for (int step = 1; step <= 160; step++) {
+            shard.isHeard = step <= 81;
+            watchdog.recordProgress(step <= 80 ? step * stepNs + 1 : 0, step * stepNs);
+            watchdog.recordFrames(false, true, step * stepNs);
+            watchdog.recordService(true, step <= 14 || step > 80, step * stepNs);
+            assertThat(watchdog.updateOutageMs(step * stepNs) > 0)
+                    .as("outage at step=%d", step)
+                    .isEqualTo(step > 14);
+        }
+    }
+
+    @Test
+    void newLeaderContinuesAnOutageIfItsShardFellSilentJustBeforeItsElection() {
+        runWithHeardShard(OperatorRole.FOLLOWER, 4_000, /* isVerifying= */ true);
+        runWithSilentShard(OperatorRole.LEADER, STEP_MS);
+        for (int index = 0; index < 20; index++) {
+            runWithSilentShard(OperatorRole.LEADER, STEP_MS);
+            assertThat(isLastEntryMarked()).as("OutageInput at index=%d", index).isTrue();
+        }
+    }
+
+    @Test
+    void idleLeaderContinuesAnOutageIfItsMajorityStoppedJustBeforeTheShardReturned() {
+        runWithSilentShard(OperatorRole.LEADER, 4_000);
+        for (int index = 0; index < 20; index++) {
+            runWithHeardShard(OperatorRole.LEADER, STEP_MS, /* isVerifying= */ false);
+            assertThat(isLastEntryMarked()).as("OutageInput at index=%d", index).isTrue();
+        }
+    }
+
+    @Test
+    void idleLeaderLogsTheEndOfAnOutageWithinTwoChecks() {
+        runWithSilentShard(OperatorRole.LEADER, 4_000);
+        runWithHeardShard(OperatorRole.LEADER, 2 * STEP_MS, /* isVerifying= */ true);
+        assertThat(isLastEntryMarked()).isFalse();
+    }
+
+    private boolean isLastEntryMarked() {
+        return hasInput(fixture.getLastEntry(), OutageInputDecoder.TEMPLATE_ID);
+    }
+
+    private void runWithHeardShard(OperatorRole role, long durationMs, boolean isVerifying) {
+        runChecks(role, durationMs, /* isShardHeard= */ true, isVerifying);
+    }
+
     private void runWithSilentShard(OperatorRole role, long durationMs) {
+        runChecks(role, durationMs, /* isShardHeard= */ false, /* isVerifying= */ true);
+    }
+
+    private void runChecks(OperatorRole role, long durationMs, boolean isShardHeard, boolean isVerifying) {
         var status = new ServingStatus(1, fixture.term, role, Admission.ALL, false, 0);
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
             fixture.logClock.recordPeerTime(1, fixture.getTimeMs(), 0, 0);
+            fixture.port.getShards()[0].isHeard = isShardHeard;
             fixture.port.publishStatus(status, 0, fixture.nowNs);
             long lastIndex = fixture.getLastIndex();
             fixture.advanceTimeMs(STEP_MS);
             isLossLogged |= fixture.getLastIndex() > lastIndex
                     && hasInput(fixture.getLastEntry(), ShardLostInputDecoder.TEMPLATE_ID);
-            fixture.verifyLog();
+            if (isVerifying) {
+                fixture.verifyLog();
+            }
         }
     }
 
