@@ -2,7 +2,6 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.sbe.MarketMode;
 import com.lucerna.exchange.protocol.sbe.Side;
 import com.lucerna.exchange.protocol.sbe.SideFilter;
@@ -11,6 +10,8 @@ import com.lucerna.exchange.reference.driver.Commands;
 import com.lucerna.exchange.reference.driver.MarketParameters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BasisCollusionScenarioTest extends ScenarioSupport {
     @Test
@@ -38,7 +39,6 @@ final class BasisCollusionScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-money-03", message = "equity at the index")
     void liquidationAtASteeredMarkPassesNoCollateralOfAHaltedPosition() {
         openLiveAndHaltedPositions();
         reportPrice(1, 97.5);
@@ -50,7 +50,50 @@ final class BasisCollusionScenarioTest extends ScenarioSupport {
         assertThat(getCash(A)).as("equity at the index").isEqualTo(equity);
     }
 
+    @Test
+    void liquidationSellsToNoBidBetweenTheSteeredMarkAndTheIndex() {
+        openLiveAndHaltedPositions();
+        createAmpleTraders(D);
+        assertThat(steerMark(99, 99.6)).isLessThan(99.6);
+        placeOrder(D, Side.BUY, 1_800, 96.99);
+        placeOrder(D, Side.BUY, 100, 97);
+        reportPrice(1, 97);
+        driver.drainPendingWork();
+
+        assertThat(getPositionLots(D)).isEqualTo(100);
+        assertThat(getCash(A)).isEqualTo(convertToCash(10_000 - 1_800 * 3));
+    }
+
+    /** A's cash after the close of 1,800 lots from 100, with the index at 95.50 and the mark at 95.03. */
+    @ParameterizedTest
+    @CsvSource({"0, 1054", "10, 1054", "11, 1108", "15, 1504", "19, 1900", "100, 1900"})
+    void closingPriceExceedsTheMarkOnlyByTheCollateralAtStake(long haltedLots, double expectedCash) {
+        openLiveAndHaltedPositions(haltedLots);
+        assertThat(steerMark(99, 99.6)).isLessThan(99.6);
+        reportPrice(1, 95.5);
+        driver.drainPendingWork();
+
+        assertThat(driver.queryMarket(1).openInterestLots()).isZero();
+        assertThat(getCash(A)).isEqualTo(convertToCash(expectedCash));
+    }
+
+    @Test
+    void oneHaltedLotRaisesTheClosingPriceOfABankruptAccountByAtMostItsNotional() {
+        openLiveAndHaltedPositions(1);
+        assertThat(steerMark(99, 99.6)).isLessThan(99.6);
+        driver.takeOutputs();
+        reportPrice(1, 90);
+        driver.drainPendingWork();
+
+        long markTicks = driver.queryMarket(1).markPriceTicks();
+        assertThat(takeTrades()).containsExactly(describeLots(1_800, markTicks + 100 * 100 / 1_800));
+    }
+
     private void openLiveAndHaltedPositions() {
+        openLiveAndHaltedPositions(100);
+    }
+
+    private void openLiveAndHaltedPositions(long haltedLots) {
         parameters.maxBasisPpm = 5_000;
         parameters.tiers = List.of(new MarketParameters.Tier(0, 50_000));
         applyParameters();
@@ -59,7 +102,9 @@ final class BasisCollusionScenarioTest extends ScenarioSupport {
         createTrader(A, 10_000);
         createAmpleTraders(B, C);
         executeTrade(A, B, 1_800, 100);
-        executeTrade(2, A, C, 100, 100);
+        if (haltedLots > 0) {
+            executeTrade(2, A, C, haltedLots, 100);
+        }
         driver.administerExchange(Commands.encodeMarketMode(2, MarketMode.HALTED));
     }
 

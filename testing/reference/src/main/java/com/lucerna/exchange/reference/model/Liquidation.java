@@ -86,11 +86,25 @@ final class Liquidation {
                     .mapToLong(Position::computeNotional)
                     .sum();
             long allowance = Math.min(share, Math.max(0, equity - nonLiveNotional));
+            long lossTicks = allowance / tickValue;
+            if (nonLiveNotional > 0) {
+                long basisGain = account.getNonzeroPositions().stream()
+                        .filter(other -> other.market.isLive(state.steadyMs))
+                        .mapToLong(other -> other.market.computeNotional(
+                                other.market.markTicks - other.market.indexTicks, other.lots))
+                        .sum();
+                long freeTicks = Math.max(0, equity - basisGain - nonLiveNotional) / tickValue;
+                lossTicks = Math.min(
+                        lossTicks,
+                        Math.max(
+                                freeTicks + sign * (market.markTicks - market.indexTicks),
+                                -(nonLiveNotional / tickValue)));
+            }
             return new Prices(
                     market.offsetPrice(
                             market.markTicks, multiply(-sign, Math.floorDiv(equity < 0 ? -share : share, tickValue))),
-                    market.offsetPrice(market.markTicks, multiply(-sign, allowance / tickValue)),
-                    market.markTicks);
+                    market.offsetPrice(market.markTicks, multiply(-sign, lossTicks)),
+                    market.offsetPrice(market.markTicks, multiply(-sign, Math.min(0, lossTicks))));
         }
         if (equity >= 0) {
             long bankruptcyTicks = market.offsetPrice(market.markTicks, multiply(-sign, share / tickValue));
@@ -215,6 +229,11 @@ final class Liquidation {
                 order.priceTicks,
                 lots,
                 0));
+        if (state.hasRules(RulesVersion.V4)
+                && order.priceTicks != market.markTicks
+                && counterparty.computeEquity() < counterparty.computeMaintenanceMargin()) {
+            state.solvency.beginHold(true);
+        }
         ledger.applyFill(fill);
         coverShortfall(fill, bankruptcyTicks);
         counterparties.add(counterparty);

@@ -244,7 +244,7 @@ public final class MarginCalculator {
     }
 
     /** Returns by how much the account's live positions are worth more at the mark, which traders can steer, than at the index. */
-    private long computeBasisGain(long account) {
+    public long computeBasisGain(long account) {
         long gain = 0;
         for (int marketId = 0;
                 (marketId = Accounts.findNextPositionMarketId(account, marketId)) != Accounts.NO_MARKET; ) {

@@ -111,7 +111,26 @@ public final class Liquidator {
                         maintenanceMargin);
         long allowance = computeAllowance(share);
         bankruptcyPriceTicks = market.clampPrice(markTicks - sign * Math.floorDiv(Long.signum(equity) * share, size));
-        return tradeWithinLimit(market, market.clampPrice(markTicks - sign * (allowance / size)), markTicks);
+        long gainTicks = Math.max(-(allowance / size), computeMinGainTicks(market, size));
+        return tradeWithinLimit(
+                market,
+                market.clampPrice(markTicks + sign * gainTicks),
+                market.clampPrice(markTicks + sign * Math.max(0, gainTicks)));
+    }
+
+    /**
+     * Returns by how much the price must be better than the mark, which traders can steer, so that the collateral of positions that
+     * cannot be liquidated stays in the account at index prices. A negative value allows a loss.
+     */
+    private long computeMinGainTicks(Market market, long size) {
+        long nonLiveNotional = state.hasRules(RulesVersion.V4) ? margin.computeNonLiveNotional(account) : 0;
+        if (nonLiveNotional == 0) {
+            return Long.MIN_VALUE;
+        }
+        long freeEquity = Math.max(0, equity - margin.computeBasisGain(account) - nonLiveNotional);
+        long basisLossTicks = (long) Sides.getSign(positionSide)
+                * (MarketRecord.INDEX_PRICE_TICKS.get(market.record) - market.getMarkTicks());
+        return Math.min(basisLossTicks - freeEquity / size, nonLiveNotional / size);
     }
 
     /**
@@ -198,6 +217,9 @@ public final class Liquidator {
                     Math.min(getPositionLots(), Math.abs(PositionRecord.LOTS.get(counterparty))));
             events.emitTradeEvent(trade, FillKind.DELEVERAGE, 0, 0, 0);
             ledger.applyFill(trade, counterparty, positionSide, FillKind.DELEVERAGE, 0, 0);
+            if (priceTicks != market.getMarkTicks()) {
+                margin.holdGainsIfUnderMargin(counterparty);
+            }
             matcher.addCounterparty(counterparty);
             fillAccount(FillKind.DELEVERAGE, 0);
             GlobalRecord.DELEVERAGE_COUNT.add(state.global, isSettlement ? 0 : 1);
