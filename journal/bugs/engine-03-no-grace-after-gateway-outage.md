@@ -17,7 +17,7 @@ silent shard, and a gateway logs it when it starts. A change of leader needed [a
 | Log no empty batches without a gateway | Timers, deposits and epoch ends would still close the gap |
 | Use the loss of a shard | Chosen. It counts only while there is open interest, because a new exchange's gateways log it too |
 
-The snapshot has two more fields. If the exchange has no other session and no request for 5 s, the loss or the start of one of several
+**Cost.** The snapshot has two more fields. If the exchange has no other session and no request for 5 s, the loss or the start of one of several
 gateways also starts a grace period, which delays the liquidation of solvent accounts by 30 s. Earlier rules keep the bug.
 
 The test is `GatewayOutageScenarioTest`.

@@ -9,6 +9,8 @@ It still stores the log. The command exits with 0 and does not mention the archi
 
 **Cause.** Only `Upgrade.restartGateways` restarts the archives, and `UpgradeCommand` skips that call if there is one gateway.
 
-**Fix.** The command restarts the archives whatever the number of gateways. With one archive, history reads pause for its restart.
+**Fix.** The command restarts the archives whatever the number of gateways.
+
+**Cost.** With one archive, history reads pause for its restart.
 
 **Test.** `UpgradeCommandTest.restartsTheArchiveOfADeploymentWithOneGateway`. It checks the restart, with one build on both sides.
