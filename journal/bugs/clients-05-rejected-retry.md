@@ -17,8 +17,8 @@ for all terms would break programs that correct a price and send the order again
 
 **Wrong guess.** The hash first had 64 bits. It shares the field of the notional, whose top byte a prefetch clears, so the index lost the record. The differential test showed it.
 
-**Cost.** One more index lookup for each web order, and 128 bytes for each rejection; not measured. Rejections have a limit for each account (new-web-03),
-and beyond that limit one is kept for a minute (clients-05-rejection-limit). A program that repeats a rejected order unchanged, for example after a deposit, needs a new id. An exchange has the
+**Cost.** One more index lookup for each web order, and 128 bytes for each rejection; not measured. An order whose rejection
+cannot be kept is refused (clients-05-rejection-limit). A program that repeats a rejected order unchanged, for example after a deposit, needs a new id. An exchange has the
 fix once it runs rules version 4.
 
 **Tests.** `KnownOrderScenarioTest.everyAttemptOfARejectedWebOrderGetsItsRejectionForTenMinutes`, and the three after it.

@@ -1,24 +1,22 @@
 # clients-05-rejection-limit: a rejection beyond an account's limit is remembered for only a minute
 
-State: open.
+State: fixed.
 
-This is what remains of clients-05. It now also needs a delay of over a minute inside a gateway.
+This is what remained of clients-05, which an independent model tester found.
 
-**How it shows.** An account has `10 * maxOpenOrders` rejected web orders within 10 minutes (1,000,000 by default), or 256 while 2^25 are kept in all. A further order
-is rejected, and an earlier attempt of it that was delayed in another gateway then executes.
+**How it showed.** An account had `10 * maxOpenOrders` rejected web orders within 10 minutes, or memory was short. A further order
+was rejected, and an earlier attempt of it that was delayed in another gateway for over a minute then executed.
 
-**Cause.** The state is bounded, so that rejection was not kept.
+**Cause.** The state is bounded, so that rejection was kept for only a minute.
 
-**Partial fix.** It is kept for a minute, in a queue that only the request rate bounds. A gateway refuses a signature that is over 5 s old, and a request expires
-5 s after the gateway takes it in. So an attempt that waits in the network, in a socket or in the input queue cannot outlive its rejection.
-
-**What remains.** Nothing bounds the time between those two checks. An attempt still executes if its gateway stops for over a minute after it has checked the
-signature and before it queues the request. To end that, the web API must derive each request's expiry from its signed timestamp.
+**Fix.** Every rejection is kept for 10 minutes. When there is no room for one, the order is refused and not rejected, and a refusal says nothing about other attempts
+([found-last-01](found-last-01-web-orders-fill-memory-limit.md)). The limit by `maxOpenOrders` and the second queue are gone, because memory pressure now bounds rejections.
+An attempt that is delayed for over 10 minutes is a late retry, which is [kb05](kb05-reused-and-late-ids.md).
 
 **Attempts.** Refusing all web orders at the limit locked the account out for up to 10 minutes, even from closing a position (new-web-03). Forgetting the oldest
-rejection only moves the failure to that order.
+rejection only moves the failure to that order. The queue of one minute left the failure above.
 
-**Cost.** 128 bytes for a minute for each such rejection.
+**Cost.** At the limit, a program sees -1008 in place of the reason for a rejection. Below 75% of `max_state_bytes`, only its request rate and the total of 2^25 bound an account's rejections.
 
-**Tests.** `KnownOrderScenarioTest.delayedAttemptGetsARejectionThatWasBeyondTheLimit` failed before the change.
-`attemptThatIsDelayedForOverAMinuteGetsARejectionThatWasBeyondTheLimit` shows the rest, as an expected failure.
+**Tests.** `KnownOrderScenarioTest.attemptThatIsDelayedForOverAMinuteGetsARejectionThatWasBeyondTheLimit` and `limitOfOpenOrdersDoesNotShortenTheRetentionOfRejections`;
+`MemoryPressureScenarioTest.rejectionOfAWebOrderIsKeptForTenMinutes`.

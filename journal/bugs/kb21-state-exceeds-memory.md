@@ -28,8 +28,8 @@ faults pages in ahead took the holes of the tables that are addressed by id for 
 | Each engine checks its own memory | Replicas would diverge |
 | Only the admission | A few hundred accounts could stop everyone's orders and withdrawals |
 
-**Cost.** Near the limit, an account with 16 open orders can neither add nor reprice one. At the limit, withdrawals are refused like new orders. Deposits, logins,
-[closed and rejected web orders](found-last-01-web-orders-fill-memory-limit.md) and unconfirmed results still take memory there, up to the rules' limits, from the other half. The leader goes by its own limit, so a follower with less
+**Cost.** Near the limit, an account with 16 open orders can neither add nor reprice one. At the limit, withdrawals are refused like new orders. Deposits, logins
+and unconfirmed results still take memory there, up to the rules' limits, from the other half. The leader goes by its own limit, so a follower with less
 memory only raises its alarm. Operators that share a machine need the setting. With sparse ids the matching thread takes the page faults of new accounts.
 One more input and one more setting.
 

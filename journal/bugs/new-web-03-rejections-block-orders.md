@@ -11,7 +11,7 @@ Found by an independent model tester. It was a regression from the fix of client
 **Fix.** Rejections are counted separately, for each account and in all, against limits of the same size. Those limits decide only whether a further rejection is kept.
 This is part of rules version 4; earlier versions have no rejections.
 
-**Cost.** The bound on closed web orders and rejections together doubles. A rejection beyond the limit is not kept; see clients-05-rejection-limit.
+**Cost.** The bound on closed web orders and rejections together doubles. The limit of rejections has changed since; see clients-05-rejection-limit.
 
-**Tests.** `KnownOrderScenarioTest.rejectionsDoNotCountTowardsTheLimitOfClosedWebOrders` and `accountAtItsLimitOfRejectionsLosesNoneAndKeepsNoMore`.
+**Tests.** `KnownOrderScenarioTest.rejectionsDoNotCountTowardsTheLimitOfClosedWebOrders` and `limitOfOpenOrdersDoesNotShortenTheRetentionOfRejections`.
 They replace a test that asserted the shared limit.

@@ -14,7 +14,7 @@ public enum Refusal {
     ARCHIVE_UNAVAILABLE,
     /** The SDK had no connection, and never sent the request. */
     NOT_CONNECTED,
-    /** The request was resent after the session had moved past its sequence number. */
+    /** The request was resent after the session had moved past its number, or the exchange had no memory for its outcome. */
     NOT_EXECUTED,
     /** The SDK already held its maximum of requests without an outcome, and never sent this one. */
     QUEUE_FULL;

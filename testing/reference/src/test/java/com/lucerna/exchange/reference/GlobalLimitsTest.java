@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.engine.RulesVersion;
-import com.lucerna.exchange.expectation.ExpectedFailure;
+import com.lucerna.exchange.engine.state.ExchangeState;
+import com.lucerna.exchange.engine.state.StoredResults;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.IgnoreReason;
 import com.lucerna.exchange.protocol.sbe.LoginOutputDecoder;
@@ -21,6 +22,8 @@ import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Output;
 import com.lucerna.exchange.reference.driver.ProductionExecutor;
 import com.lucerna.exchange.reference.driver.TestGenesis;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +111,38 @@ final class GlobalLimitsTest {
     }
 
     @Test
+    void refusesRequestsBeyondTheReducedWindowAndGoesOnAfterAConfirmation() throws ReflectiveOperationException {
+        driver.createTrader(ACCOUNT_ID, 100);
+        setStoredResultCount(WINDOW_REDUCTION_RESULT_COUNT);
+        List<EncodedMessage> commands = Collections.nCopies(40, Commands.encodeWithdraw(1));
+        List<ResultCode> expectedCodes = new ArrayList<>(Collections.nCopies(32, ResultCode.OK));
+        expectedCodes.addAll(Collections.nCopies(8, ResultCode.NOT_EXECUTED));
+
+        assertThat(sendRequests(1, commands)).isEqualTo(expectedCodes);
+        assertThat(sendRequests(1, commands)).as("the resend").isEqualTo(expectedCodes);
+        assertThat(sendRequests(41, commands)).isEqualTo(expectedCodes);
+        assertThat(driver.queryAccount(ACCOUNT_ID).cash()).isEqualTo(100 - 2 * 32);
+    }
+
+    /** Replaces 6 GiB of results. {@link #reducesTheWindowWhileTooManyResultsAreStored} stores them. */
+    private void setStoredResultCount(int resultCount) throws ReflectiveOperationException {
+        Field stateField = executor.getEngine().getClass().getDeclaredField("state");
+        Field countField = StoredResults.class.getDeclaredField("resultCount");
+        stateField.setAccessible(true);
+        countField.setAccessible(true);
+        countField.setInt(((ExchangeState) stateField.get(executor.getEngine())).sessions.results, resultCount);
+    }
+
+    private List<ResultCode> sendRequests(long firstSequence, List<EncodedMessage> commands) {
+        return Output.selectMessages(
+                        driver.executeInputs(driver.encodeRequests(ACCOUNT_ID, firstSequence, commands)),
+                        ResultDecoder.class)
+                .stream()
+                .map(ResultDecoder::code)
+                .toList();
+    }
+
+    @Test
     @EnabledIfSystemProperty(named = "lucerna.fullSize", matches = "true")
     void reducesTheWindowWhileTooManyResultsAreStored() {
         driver.createTrader(ACCOUNT_ID, 1);
@@ -126,6 +161,7 @@ final class GlobalLimitsTest {
                                     .unconfirmedCount(FRAME_SIZE * frameIndex)))
                     .toArray(EncodedMessage[]::new));
         }
+        executor.setRulesVersion(RulesVersion.V3);
         List<Output> refused =
                 driver.executeInputs(driver.encodeRequests(ACCOUNT_ID, 1, Collections.nCopies(33, command)));
         List<Output> accepted =
@@ -135,6 +171,11 @@ final class GlobalLimitsTest {
                 .extracting(RequestsIgnoredOutputDecoder::reason)
                 .containsExactly(IgnoreReason.WINDOW_FULL);
         assertThat(Output.selectMessages(accepted, ResultDecoder.class)).hasSize(32);
+
+        executor.setRulesVersion(RulesVersion.V4);
+        assertThat(sendRequests(33, Collections.nCopies(33, command)))
+                .hasSize(33)
+                .endsWith(ResultCode.INVALID_AMOUNT, ResultCode.NOT_EXECUTED);
     }
 
     @Test
@@ -166,7 +207,6 @@ final class GlobalLimitsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "found-last-01", message = "growth of the state under memory pressure")
     void webOrdersOfOneAccountStopGrowingTheStateUnderMemoryPressure() {
         driver.createTrader(ACCOUNT_ID, 1);
         driver.administerExchange(new MarketParameters(1).encodeCommand());

@@ -2,7 +2,6 @@ package com.lucerna.exchange.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.protocol.Limits;
 import com.lucerna.exchange.protocol.sbe.OrderReason;
 import com.lucerna.exchange.protocol.sbe.OrdersReplyDecoder;
@@ -94,21 +93,20 @@ final class KnownOrderScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void accountAtItsLimitOfRejectionsLosesNoneAndKeepsFurtherOnesForAMinute() {
+    void limitOfOpenOrdersDoesNotShortenTheRetentionOfRejections() {
         reachRejectionLimit();
         assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeOrder(B, Side.SELL, 11, 100).code()).isEqualTo(ResultCode.OK);
 
-        serveFor(59_500);
-        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
-        serveFor(500);
+        IntStream.range(0, 599).forEach(_ -> driver.advanceTime(1_000));
         assertThat(placeFillOrKill(1)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
         assertThat(placeFillOrKill(10)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);
+        driver.advanceTime(1_000);
         assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.OK);
     }
 
     @Test
-    @ExpectedFailure(bug = "clients-05-rejection-limit", message = "the delayed attempt")
     void attemptThatIsDelayedForOverAMinuteGetsARejectionThatWasBeyondTheLimit() {
         reachRejectionLimit();
         assertThat(placeFillOrKill(11)).isEqualTo(ResultCode.FILL_OR_KILL_UNFILLED);

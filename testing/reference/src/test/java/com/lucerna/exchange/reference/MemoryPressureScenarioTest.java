@@ -15,6 +15,8 @@ import com.lucerna.exchange.reference.driver.OrderRequest;
 import com.lucerna.exchange.reference.driver.Output;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,17 +86,93 @@ final class MemoryPressureScenarioTest extends ScenarioSupport {
     }
 
     @Test
-    void rejectionOfAWebOrderIsKeptForOnlyAMinute() {
+    void rejectionOfAWebOrderIsKeptForTenMinutes() {
         driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
         OrderRequest order = createOrder(Side.BUY, 1, 90);
         order.clientOrderId = "rejected";
         List<EncodedMessage> commands = List.of(order.encodeCommand());
         assertThat(sendUnderPressure(A, commands)).containsOnly(ResultCode.LIMIT_EXCEEDED);
 
-        driver.advanceTimeWithoutOutage(59_500);
+        IntStream.range(0, 599).forEach(_ -> driver.advanceTime(1_000));
         assertThat(sendCommands(A, 1, commands::get)).containsOnly(ResultCode.LIMIT_EXCEEDED);
-        driver.advanceTime(500);
+        driver.advanceTime(1_000);
         assertThat(sendCommands(A, 1, commands::get)).containsOnly(ResultCode.OK);
+    }
+
+    @Test
+    void rejectionThatCannotBeKeptIsARefusal() {
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        Consumer<OrderRequest> setResting = order -> order.timeInForce = TimeInForce.GTC;
+        assertThat(sendWebOrders(A, 0, 256, setResting)).containsOnly(ResultCode.LIMIT_EXCEEDED);
+
+        assertThat(sendWebOrders(A, 256, 1, setResting)).containsOnly(ResultCode.NOT_EXECUTED);
+        assertThat(sendWebOrders(A, 0, 1, setResting)).containsOnly(ResultCode.LIMIT_EXCEEDED);
+        assertThat(sendWebOrders(A, 257, 1, _ -> {})).containsOnly(ResultCode.OK);
+        assertThat(sendCommands(A, 1, _ -> encodeWebOrder(256, setResting))).containsOnly(ResultCode.OK);
+    }
+
+    @Test
+    void accountThatHasClosed256WebOrdersUnderPressureIsRefusedUntilTheyAreForgotten() {
+        List.of(A, B).forEach(keyId -> driver.logInKey(keyId, Limits.FIRST_WEB_SLOT, false));
+        assertThat(sendCommands(A, 300, index -> encodeWebOrder(-1 - index, _ -> {})))
+                .containsOnly(ResultCode.OK);
+        assertThat(sendWebOrders(A, 0, 256, _ -> {})).containsOnly(ResultCode.OK);
+
+        assertThat(sendWebOrders(A, 255, 2, _ -> {}))
+                .containsExactly(ResultCode.DUPLICATE_CLIENT_ORDER_ID, ResultCode.NOT_EXECUTED);
+        assertThat(sendWebOrders(B, 256, 1, _ -> {})).containsOnly(ResultCode.OK);
+        assertThat(sendCommands(A, 1, _ -> encodeWebOrder(257, _ -> {}))).containsOnly(ResultCode.OK);
+        IntStream.range(0, 600).forEach(_ -> driver.advanceTime(1_000));
+        assertThat(sendWebOrders(A, 256, 1, _ -> {})).containsOnly(ResultCode.OK);
+    }
+
+    @Test
+    void webOrdersThatCanReduceAPositionHaveAHigherLimit() {
+        driver.logInKey(A, Limits.FIRST_WEB_SLOT, false);
+        Consumer<OrderRequest> setClosing = order -> {
+            order.side = Side.SELL;
+            order.priceTicks = convertToTicks(101);
+            order.isReduceOnly = true;
+        };
+        assertThat(sendWebOrders(A, 0, 256, _ -> {})).containsOnly(ResultCode.OK);
+
+        assertThat(sendWebOrders(A, 256, 1, order -> order.isReduceOnly = true)).containsOnly(ResultCode.NOT_EXECUTED);
+        for (int firstIndex = 256; firstIndex < 1_024; firstIndex += 256) {
+            assertThat(sendWebOrders(A, firstIndex, 256, setClosing)).containsOnly(ResultCode.OK);
+        }
+        assertThat(sendWebOrders(A, 1_024, 1, setClosing)).containsOnly(ResultCode.NOT_EXECUTED);
+    }
+
+    @Test
+    void returnToRulesVersion3ForgetsWhichWebOrdersWerePlacedUnderPressure() {
+        driver.logInKey(B, Limits.FIRST_WEB_SLOT, false);
+        assertThat(sendWebOrders(B, -1, 1, order -> order.timeInForce = TimeInForce.GTC))
+                .containsOnly(ResultCode.OK);
+        assertThat(sendWebOrders(B, 0, 256, _ -> {})).containsOnly(ResultCode.OK);
+
+        executor.setRulesVersion(3);
+        driver.sendCommand(B, Commands.encodeCancel(0, "id-1"));
+        executor.setRulesVersion(4);
+
+        assertThat(sendWebOrders(B, 256, 256, _ -> {})).containsOnly(ResultCode.OK);
+    }
+
+    /** Sends orders under pressure that close at once unless {@code setOptions} changes them. */
+    private List<ResultCode> sendWebOrders(
+            int accountId, int firstIndex, int orderCount, Consumer<OrderRequest> setOptions) {
+        return sendUnderPressure(
+                accountId,
+                IntStream.range(firstIndex, firstIndex + orderCount)
+                        .mapToObj(index -> encodeWebOrder(index, setOptions))
+                        .toList());
+    }
+
+    private static EncodedMessage encodeWebOrder(int index, Consumer<OrderRequest> setOptions) {
+        OrderRequest order = createOrder(Side.BUY, 1, 90);
+        order.timeInForce = TimeInForce.IOC;
+        order.clientOrderId = "id" + index;
+        setOptions.accept(order);
+        return order.encodeCommand();
     }
 
     private List<ResultCode> sendUnderPressure(int accountId, List<EncodedMessage> commands) {

@@ -22,7 +22,10 @@ public final class EngineLimits {
     /** While this many are known in all, that limit is at most {@link #REDUCED_CLOSED_WEB_ORDER_LIMIT}. */
     static final int LIMIT_REDUCTION_WEB_ORDER_COUNT = 1 << 25;
 
-    static final int REDUCED_CLOSED_WEB_ORDER_LIMIT = 256;
+    public static final int REDUCED_CLOSED_WEB_ORDER_LIMIT = 256;
+
+    /** Under memory pressure it replaces that limit for an order that can reduce a position. */
+    public static final int REDUCING_CLOSED_WEB_ORDER_LIMIT = 1_024;
 
     public static final int MAX_REDUCE_ONLY_ORDERS = 32;
     public static final int MAX_UNTRIGGERED_ORDERS = 1_024;

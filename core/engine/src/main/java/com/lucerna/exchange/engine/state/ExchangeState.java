@@ -60,6 +60,7 @@ public final class ExchangeState {
         if (rulesVersion < this.rulesVersion) {
             if (rulesVersion < RulesVersion.V4) {
                 knownOrders.forgetRejections();
+                knownOrders.clearPressureAttributes();
             }
             globalTable.prepareWrite(global);
             if (rulesVersion < RulesVersion.V4) {

@@ -19,9 +19,6 @@ public final class KnownOrders {
     private static final int MAX_RECORD_COUNT = EngineLimits.MAX_KNOWN_ORDERS + 2;
     private static final long CLOSED_ORDER_RETENTION_MS = 10_000;
     private static final long CLOSED_WEB_ORDER_RETENTION_MS = 600_000;
-    /** Outlasts the 5 s in which an attempt's signature is valid and the 5 s in which it can then execute. */
-    private static final long EXCESS_REJECTION_RETENTION_MS = 60_000;
-
     private static final int BASE_FORGOTTEN_ORDERS_PER_BATCH = 1_024;
 
     /** Less than the length of a placement, so that batches of any size forget orders faster than they add them. */
@@ -31,6 +28,18 @@ public final class KnownOrders {
 
     /** Closed orders that are linked by {@link OrderRecord#ACCOUNT_NEXT}. */
     public record ClosedList(int oldestIndex, int orderCount) {}
+
+    private enum WebCount {
+        ORDERS(0),
+        REJECTIONS(1),
+        ORDERS_UNDER_PRESSURE(2);
+
+        final int index;
+
+        WebCount(int index) {
+            this.index = index;
+        }
+    }
 
     public final Table table;
     public final Table conditions;
@@ -46,10 +55,7 @@ public final class KnownOrders {
 
     /** The closed orders of the web API, whose clients have no sequence numbers and may retry much later. */
     private final ClosedOrderQueue closedWebOrders;
-    /** The rejections beyond their accounts' limits. Only the request rate bounds them, like {@link #closedOrders}. */
-    private final ClosedOrderQueue excessRejections;
-
-    /** For each account id, the int32 counts of its orders and of its rejections in {@link #closedWebOrders}. */
+    /** For each account id, the int32 counts of each {@link WebCount} in {@link #closedWebOrders}. */
     private final Region webOrderCounts;
 
     private int rejectionCount;
@@ -65,8 +71,8 @@ public final class KnownOrders {
         hashSeed = store.getHashSeed();
         closedOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_ORDER_RETENTION_MS);
         closedWebOrders = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, CLOSED_WEB_ORDER_RETENTION_MS);
-        excessRejections = new ClosedOrderQueue(store, table, MAX_RECORD_COUNT, EXCESS_REJECTION_RETENTION_MS);
-        webOrderCounts = store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, false));
+        webOrderCounts =
+                store.createRegion("closed web order counts", getCountOffset(EngineLimits.MAX_ID + 1, WebCount.ORDERS));
     }
 
     /** Returns the account's order with the padded client order id at the address {@code id}, or no record. */
@@ -97,14 +103,18 @@ public final class KnownOrders {
         return ResultCode.OK;
     }
 
-    /** Keeps the rejection of a web order for as long as a closed one, or for less beyond the limit that {@code maxOpenOrders} sets. */
-    public void retainRejection(
-            int accountId, int maxOpenOrders, int marketId, long id, long termsHash, ResultCode code) {
-        boolean isExcess = isAtWebLimit(getCountOffset(accountId, true), maxOpenOrders, rejectionCount);
+    /** Returns whether one more rejection of the account can be kept. */
+    public boolean hasRoomForRejection(int accountId, boolean hasMemoryPressure) {
+        boolean isReduced = hasMemoryPressure || rejectionCount >= EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT;
+        return !isFull()
+                && !(isReduced
+                        && getWebCount(accountId, WebCount.REJECTIONS) >= EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT);
+    }
+
+    /** Keeps the rejection of a web order for as long as a closed one. */
+    public void retainRejection(int accountId, int marketId, long id, long termsHash, ResultCode code) {
         long order = table.allocateRecord();
-        OrderRecord.ATTRIBUTES.set(
-                order,
-                OrderRecord.HAS_CLIENT_ORDER_ID | (isExcess ? OrderRecord.EXCESS_REJECTION : OrderRecord.FROM_WEB_API));
+        OrderRecord.ATTRIBUTES.set(order, OrderRecord.HAS_CLIENT_ORDER_ID | OrderRecord.FROM_WEB_API);
         OrderRecord.MARKET_ID.set(order, marketId);
         OrderRecord.ACCOUNT_ID.set(order, accountId);
         ClientOrderIds.copyId(id, OrderRecord.CLIENT_ORDER_ID.getAddress(order));
@@ -162,8 +172,6 @@ public final class KnownOrders {
         if (OrderRecord.hasAttribute(order, OrderRecord.FROM_WEB_API)) {
             closedWebOrders.appendOrder(order);
             addWebOrderCount(order, 1);
-        } else if (OrderRecord.hasAttribute(order, OrderRecord.EXCESS_REJECTION)) {
-            excessRejections.appendOrder(order);
         } else {
             closedOrders.appendOrder(order);
         }
@@ -176,24 +184,29 @@ public final class KnownOrders {
 
     /** Returns whether the account has so many closed orders of the web API that a new one must be rejected. */
     public boolean isFullOfWebOrders(int accountId, int maxOpenOrders) {
-        return isAtWebLimit(
-                getCountOffset(accountId, false), maxOpenOrders, closedWebOrders.getOrderCount() - rejectionCount);
+        int orderCount = getWebCount(accountId, WebCount.ORDERS);
+        return orderCount >= (long) maxOpenOrders * EngineLimits.CLOSED_WEB_ORDERS_PER_OPEN_ORDER
+                || (orderCount >= EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT
+                        && closedWebOrders.getOrderCount() - rejectionCount
+                                >= EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT);
     }
 
-    private boolean isAtWebLimit(long countOffset, int maxOpenOrders, int totalCount) {
-        int recordCount = UnsafeApi.getInt(webOrderCounts.getAddress() + countOffset);
-        return recordCount >= (long) maxOpenOrders * EngineLimits.CLOSED_WEB_ORDERS_PER_OPEN_ORDER
-                || (recordCount >= EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT
-                        && totalCount >= EngineLimits.LIMIT_REDUCTION_WEB_ORDER_COUNT);
+    /** Returns how many of the account's closed web orders were placed under memory pressure. */
+    public int getPressureOrderCount(int accountId) {
+        return getWebCount(accountId, WebCount.ORDERS_UNDER_PRESSURE);
     }
 
-    private static long getCountOffset(int accountId, boolean isRejection) {
-        return (2L * accountId + (isRejection ? 1 : 0)) * Integer.BYTES;
+    private int getWebCount(int accountId, WebCount kind) {
+        return UnsafeApi.getInt(webOrderCounts.getAddress() + getCountOffset(accountId, kind));
+    }
+
+    private static long getCountOffset(int accountId, WebCount kind) {
+        return (3L * accountId + kind.index) * Integer.BYTES;
     }
 
     /** Returns the FIFOs in the order of a snapshot. */
     public List<ClosedList> describeClosedLists() {
-        return List.of(closedOrders.describeList(), closedWebOrders.describeList(), excessRejections.describeList());
+        return List.of(closedOrders.describeList(), closedWebOrders.describeList());
     }
 
     /** Forgets one slice of each FIFO's orders whose retention has ended. */
@@ -202,7 +215,6 @@ public final class KnownOrders {
                 + (hasRulesV3.getAsBoolean() ? inputBytes / INPUT_BYTES_PER_FORGOTTEN_ORDER : 0);
         forgetDueOrders(closedOrders, maxCount);
         forgetDueOrders(closedWebOrders, maxCount);
-        forgetDueOrders(excessRejections, maxCount);
     }
 
     private void forgetDueOrders(ClosedOrderQueue queue, int maxCount) {
@@ -217,9 +229,6 @@ public final class KnownOrders {
 
     /** Prepares a return to rules version 3, which keeps no rejections. */
     void forgetRejections() {
-        while (excessRejections.getOrderCount() > 0) {
-            forgetOldestOrder(excessRejections);
-        }
         // A frozen state follows the links that this changes.
         for (int distance = 0; distance < closedWebOrders.getOrderCount(); distance++) {
             table.prepareWrite(closedWebOrders.getOrder(distance));
@@ -230,6 +239,18 @@ public final class KnownOrders {
                 forgetOrder(order);
             } else {
                 closedWebOrders.appendOrder(order);
+            }
+        }
+    }
+
+    /** Prepares a return to rules version 3, which has no memory pressure. */
+    void clearPressureAttributes() {
+        for (int index = 1; index < table.getIndexLimit(); index++) {
+            long order = table.getRecord(index);
+            if (OrderRecord.hasAttribute(order, OrderRecord.UNDER_PRESSURE)) {
+                addWebCount(order, WebCount.ORDERS_UNDER_PRESSURE, OrderRecord.isOpen(order) ? 0 : -1);
+                table.prepareWrite(order);
+                OrderRecord.ATTRIBUTES.set(order, OrderRecord.ATTRIBUTES.get(order) & ~OrderRecord.UNDER_PRESSURE);
             }
         }
     }
@@ -313,7 +334,14 @@ public final class KnownOrders {
     private void addWebOrderCount(long order, int change) {
         boolean isRejection = OrderRecord.isRejection(order);
         rejectionCount += isRejection ? change : 0;
-        long offset = getCountOffset(OrderRecord.ACCOUNT_ID.get(order), isRejection);
+        addWebCount(order, isRejection ? WebCount.REJECTIONS : WebCount.ORDERS, change);
+        if (OrderRecord.hasAttribute(order, OrderRecord.UNDER_PRESSURE)) {
+            addWebCount(order, WebCount.ORDERS_UNDER_PRESSURE, change);
+        }
+    }
+
+    private void addWebCount(long order, WebCount kind, int change) {
+        long offset = getCountOffset(OrderRecord.ACCOUNT_ID.get(order), kind);
         webOrderCounts.ensureUsed(offset + Integer.BYTES);
         long address = webOrderCounts.getAddress() + offset;
         UnsafeApi.putInt(address, UnsafeApi.getInt(address) + change);

@@ -84,8 +84,8 @@ public final class OrderRecord {
     /** The order stays known for longer after it closes. Never set before rules version 3. */
     public static final int FROM_WEB_API = 1 << 13;
 
-    /** It replaces {@link #FROM_WEB_API} in a rejection beyond its account's limit, which is kept for less time. */
-    static final int EXCESS_REJECTION = 1 << 14;
+    /** A web order that was placed under memory pressure. Never set before rules version 4. */
+    public static final int UNDER_PRESSURE = 1 << 14;
 
     private static final int TIME_IN_FORCE_SHIFT = 1;
     private static final int FLAGS_SHIFT = 3;

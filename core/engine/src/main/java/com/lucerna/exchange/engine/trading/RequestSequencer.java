@@ -86,6 +86,11 @@ final class RequestSequencer {
                 continue;
             }
             SessionRecord.LAST_SEQUENCE.set(session, sequence);
+            if (SessionRecord.RESULT_COUNT.get(session) >= results.getWindowSize() && state.hasRules(RulesVersion.V4)) {
+                // A skipped number needs no stored result.
+                emitMissingResult(frame, sequence, shardId, ResultCode.NOT_EXECUTED);
+                continue;
+            }
             long record = results.appendResult(session, sequence, GlobalRecord.POSITION.get(global));
             ResultRecord.TIME_MS.set(record, state.hasRules(RulesVersion.V3) ? state.getNowMs() : 0);
             result.beginCommand(record);
@@ -108,7 +113,8 @@ final class RequestSequencer {
             return IgnoreReason.OUT_OF_ORDER;
         }
         int newCount = Math.clamp(firstSequence + commandCount - 1 - lastSequence, 0, commandCount);
-        int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - results.getWindowSize();
+        int windowSize = state.hasRules(RulesVersion.V4) ? Limits.SESSION_WINDOW_SIZE : results.getWindowSize();
+        int excessCount = SessionRecord.RESULT_COUNT.get(session) + newCount - windowSize;
         boolean hasRoom = excessCount <= 0
                 || newCount == 0
                 || results.countResultsUpTo(session, getConfirmedSequence(frame, session)) >= excessCount;
@@ -127,10 +133,15 @@ final class RequestSequencer {
             return;
         }
         boolean isDiscarded = sequence <= SessionRecord.CONFIRMED_SEQUENCE.get(session);
+        emitMissingResult(
+                frame, sequence, shardId, isDiscarded ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED);
+    }
+
+    private void emitMissingResult(long frame, long sequence, int shardId, ResultCode code) {
         events.beginMessage(missingResult, OutputRecord.ROUTE_GATEWAY, shardId)
                 .sessionId(WireFields.SESSION_ID.get(frame))
                 .connectionId(WireFields.CONNECTION_ID.get(frame))
                 .sequence(sequence)
-                .code(isDiscarded ? ResultCode.RESULT_DISCARDED : ResultCode.NOT_EXECUTED);
+                .code(code);
     }
 }

@@ -105,7 +105,8 @@ final class ShardWatchdog {
             service = Service.RECOVERING;
             recoveryStartNs = nowNs;
         } else if (lastHeardNs == nowNs && lastVerifiedAppendNs - recoveryStartNs >= 0) {
-            // A shard and a majority have both responded since the recovery began, so no second fault overlaps the first.
+            // A shard and a majority have both responded since the recovery began, so no second fault overlaps the
+            // first.
             service = Service.AVAILABLE;
         }
         needsBatch = service != previousService && service != Service.UNAVAILABLE;

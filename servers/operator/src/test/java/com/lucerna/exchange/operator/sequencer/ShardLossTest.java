@@ -2,7 +2,6 @@ package com.lucerna.exchange.operator.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.operator.link.ServingStatus;
 import com.lucerna.exchange.operator.replica.LeaderFixture;
 import com.lucerna.exchange.operator.state.LogEntry;

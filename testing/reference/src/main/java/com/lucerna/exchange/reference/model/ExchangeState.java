@@ -36,7 +36,6 @@ final class ExchangeState {
     final NavigableMap<Long, Order> openOrders = new TreeMap<>();
     final Deque<Order> closedOrders = new ArrayDeque<>();
     final Deque<Order> closedWebOrders = new ArrayDeque<>();
-    final Deque<Order> excessRejections = new ArrayDeque<>();
     final Map<TimerId, Long> timerDeadlinesMs = new HashMap<>();
     final Account fund = ensureAccount(Limits.INSURANCE_ACCOUNT_ID);
     final Account feeAccount = ensureAccount(Limits.FEE_ACCOUNT_ID);

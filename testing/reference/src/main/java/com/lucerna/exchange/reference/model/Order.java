@@ -33,6 +33,7 @@ final class Order {
     long filledNotional;
     long triggerPriceTicks;
     boolean isFromWebApi;
+    boolean isUnderPressure;
     long expireTimeMs;
     long createTimeMs;
     long closeTimeMs;

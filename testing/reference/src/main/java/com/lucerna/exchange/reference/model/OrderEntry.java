@@ -61,9 +61,12 @@ final class OrderEntry {
         }
         ResultCode earlierCode = account.rejectionsByTerms.getOrDefault(order.listTerms(), ResultCode.OK);
         require(earlierCode == ResultCode.OK, earlierCode);
+        order.isUnderPressure = state.hasMemoryPressure;
+        require(!order.isUnderPressure || registry.hasRoomUnderPressure(order), ResultCode.NOT_EXECUTED);
         try {
             return enterOrder(order);
         } catch (Rejection rejection) {
+            require(registry.hasRoomForRejection(account), ResultCode.NOT_EXECUTED);
             registry.retainRejection(createOrder(account, order.market, request), rejection.getCode());
             throw rejection;
         }

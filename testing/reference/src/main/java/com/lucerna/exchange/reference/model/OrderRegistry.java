@@ -150,10 +150,7 @@ final class OrderRegistry {
 
     boolean isFull() {
         return state.hasRules(RulesVersion.V3)
-                && state.openOrders.size()
-                                + state.closedOrders.size()
-                                + state.closedWebOrders.size()
-                                + state.excessRejections.size()
+                && state.openOrders.size() + state.closedOrders.size() + state.closedWebOrders.size()
                         >= MAX_KNOWN_ORDERS;
     }
 
@@ -161,39 +158,48 @@ final class OrderRegistry {
         long closedCount = account.ordersByClientId.values().stream()
                 .filter(order -> order.isFromWebApi && !order.isOpen())
                 .count();
-        return isBelowWebLimit(account, closedCount, false);
+        return closedCount < 10L * account.maxOpenOrders && (closedCount < 256 || hasFewWebRecords(false));
     }
 
-    /** Closed web orders and rejections have equal limits, and are counted separately. */
-    private boolean isBelowWebLimit(Account account, long recordCount, boolean isRejection) {
+    /** Closed web orders and rejections are counted separately. */
+    private boolean hasFewWebRecords(boolean isRejection) {
         int reductionCount = 1 << 25;
-        return recordCount < 10L * account.maxOpenOrders
-                && (recordCount < 256
-                        || state.closedWebOrders.size() < reductionCount
-                        || state.closedWebOrders.stream()
-                                        .filter(order -> (order.id == 0) == isRejection)
-                                        .count()
-                                < reductionCount);
+        return state.closedWebOrders.size() < reductionCount
+                || state.closedWebOrders.stream()
+                                .filter(order -> (order.id == 0) == isRejection)
+                                .count()
+                        < reductionCount;
     }
 
-    /** Keeps a rejected web order, which has no id, among the closed ones, or beyond their limit for a minute. */
+    boolean hasRoomUnderPressure(Order order) {
+        long closedCount = order.account.ordersByClientId.values().stream()
+                .filter(other -> other.isUnderPressure && !other.isOpen())
+                .count();
+        Position position = order.account.positions.get(order.market.id);
+        boolean canReduce = order.isReduceOnly && position != null && position.getReducibleLots(order.side) > 0;
+        return closedCount < (canReduce ? 1_024 : 256);
+    }
+
+    boolean hasRoomForRejection(Account account) {
+        return !isFull()
+                && (account.rejectionsByTerms.size() < 256 || (!state.hasMemoryPressure && hasFewWebRecords(true)));
+    }
+
+    /** Keeps a rejected web order, which has no id, among the closed ones. */
     void retainRejection(Order order, ResultCode code) {
-        if (!isFull()) {
-            long excessCount = state.excessRejections.stream()
-                    .filter(other -> other.account.id == order.account.id)
-                    .count();
-            boolean hasRoom = !state.hasMemoryPressure
-                    && isBelowWebLimit(order.account, order.account.rejectionsByTerms.size() - excessCount, true);
-            order.closeTimeMs = state.nowMs - state.outageMs;
-            (hasRoom ? state.closedWebOrders : state.excessRejections).addLast(order);
-            order.account.rejectionsByTerms.put(order.listTerms(), code);
-        }
+        order.closeTimeMs = state.nowMs - state.outageMs;
+        state.closedWebOrders.addLast(order);
+        order.account.rejectionsByTerms.put(order.listTerms(), code);
     }
 
     void forgetRejections() {
         state.closedWebOrders.removeIf(order -> order.id == 0);
-        state.excessRejections.clear();
         state.accounts.values().forEach(account -> account.rejectionsByTerms.clear());
+    }
+
+    void clearPressureAttributes() {
+        Stream.concat(state.openOrders.values().stream(), state.closedWebOrders.stream())
+                .forEach(order -> order.isUnderPressure = false);
     }
 
     /** Drops what rules version 2 does not keep. */
@@ -216,7 +222,6 @@ final class OrderRegistry {
     void forgetClosedOrders(int inputBytes) {
         forgetDueOrders(state.closedOrders, CLOSED_ORDER_RETENTION_MS, inputBytes);
         forgetDueOrders(state.closedWebOrders, CLOSED_WEB_ORDER_RETENTION_MS, inputBytes);
-        forgetDueOrders(state.excessRejections, 60_000, inputBytes);
     }
 
     private void forgetDueOrders(Deque<Order> orders, long retentionMs, int inputBytes) {

@@ -185,6 +185,7 @@ public final class ReferenceEngine implements BatchExecutor {
         state.rulesVersion = rulesVersion;
         if (!state.hasRules(RulesVersion.V4)) {
             registry.forgetRejections();
+            registry.clearPressureAttributes();
             state.markets.values().forEach(market -> market.previousMarginPpm = 0);
             clocks.returnToVersion3();
         }

@@ -188,9 +188,7 @@ final class Sessions {
         long newCount = LongStream.range(firstSequence, firstSequence + commands.size())
                 .filter(sequence -> sequence > session.lastSequence)
                 .count();
-        long storedCount =
-                state.sessions.stream().mapToLong(other -> other.results.size()).sum();
-        int windowSize = storedCount < WINDOW_REDUCTION_RESULT_COUNT ? Limits.SESSION_WINDOW_SIZE : REDUCED_WINDOW_SIZE;
+        int windowSize = state.hasRules(RulesVersion.V4) ? Limits.SESSION_WINDOW_SIZE : computeWindowSize();
         if (newCount > 0 && session.results.tailMap(confirmedSequence, false).size() + newCount > windowSize) {
             ignoreRequests(shardId, input, IgnoreReason.WINDOW_FULL);
             return;
@@ -201,8 +199,9 @@ final class Sessions {
         for (int index = 0; index < commands.size(); index++) {
             long sequence = firstSequence + index;
             state.workCount = 0;
-            if (sequence > session.lastSequence) {
-                session.lastSequence = sequence;
+            boolean isNew = sequence > session.lastSequence;
+            session.lastSequence = Math.max(session.lastSequence, sequence);
+            if (isNew && (!state.hasRules(RulesVersion.V4) || session.results.size() < computeWindowSize())) {
                 Outcome outcome = isExpired
                         ? Outcome.createFromCode(ResultCode.EXPIRED, 0)
                         : handler.executeCommand(session, commands.get(index));
@@ -213,6 +212,12 @@ final class Sessions {
             }
             emitResult(shardId, session, sequence);
         }
+    }
+
+    private int computeWindowSize() {
+        long storedCount =
+                state.sessions.stream().mapToLong(other -> other.results.size()).sum();
+        return storedCount < WINDOW_REDUCTION_RESULT_COUNT ? Limits.SESSION_WINDOW_SIZE : REDUCED_WINDOW_SIZE;
     }
 
     private void ignoreRequests(int shardId, RequestsInputDecoder input, IgnoreReason reason) {

@@ -127,25 +127,38 @@ public final class OrderCommands {
                 : checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
     }
 
-    /** The attempts of one web order come from different sessions in any order, so all get the rejection of the first. */
+    /**
+     * The attempts of one web order come from different sessions in any order, so all get the rejection of the first. An order
+     * whose outcome cannot be kept is {@code NOT_EXECUTED}, which says nothing about other attempts.
+     */
     private ResultCode placeWebOrder(long message, int accountId, Market market, int attributes, long clientOrderId) {
         long termsHash = computeTermsHash(message, market, attributes);
         ResultCode code = knownOrders.findRejection(accountId, clientOrderId, termsHash);
         if (code != ResultCode.OK) {
             return code;
         }
-        code = checkAndAdmitOrder(message, accountId, market, attributes, clientOrderId);
-        if (code != ResultCode.OK && !knownOrders.isFull()) {
-            // Under memory pressure every rejection is beyond the limit.
-            knownOrders.retainRejection(
-                    accountId,
-                    state.hasMemoryPressure ? 0 : getMaxOpenOrders(accounts.getAccount(accountId)),
-                    market.id,
-                    clientOrderId,
-                    termsHash,
-                    code);
+        if (state.hasMemoryPressure && isAtPressureLimit(accountId, market, attributes)) {
+            return ResultCode.NOT_EXECUTED;
+        }
+        int pressureAttribute = state.hasMemoryPressure ? OrderRecord.UNDER_PRESSURE : 0;
+        code = checkAndAdmitOrder(message, accountId, market, attributes | pressureAttribute, clientOrderId);
+        if (code != ResultCode.OK) {
+            if (!knownOrders.hasRoomForRejection(accountId, state.hasMemoryPressure)) {
+                return ResultCode.NOT_EXECUTED;
+            }
+            knownOrders.retainRejection(accountId, market.id, clientOrderId, termsHash, code);
         }
         return code;
+    }
+
+    private boolean isAtPressureLimit(int accountId, Market market, int attributes) {
+        int positionLots = PositionRecord.LOTS.get(accounts.getPosition(accountId, market.id));
+        boolean canReduce = (attributes & OrderRecord.REDUCE_ONLY) != 0
+                && Sides.getReducibleLots(positionLots, OrderRecord.unpackSide(attributes)) > 0;
+        return knownOrders.getPressureOrderCount(accountId)
+                >= (canReduce
+                        ? EngineLimits.REDUCING_CLOSED_WEB_ORDER_LIMIT
+                        : EngineLimits.REDUCED_CLOSED_WEB_ORDER_LIMIT);
     }
 
     /** Snapshots hold the result, so this function is part of the rules. */
