@@ -18,6 +18,8 @@ import com.lucerna.exchange.operator.snapshot.store.ClusterLineage;
 import com.lucerna.exchange.operator.snapshot.store.Pacer;
 import com.lucerna.exchange.operator.snapshot.store.SnapshotStore;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -80,7 +82,9 @@ public final class SnapshotRestorer {
     private long lastProgressNs;
 
     private long deadlineNs;
-    private int manifestRequestCount;
+
+    /** The peers that were asked for a manifest, from the earliest request to the latest. */
+    private final List<SnapshotPeer> askedPeers = new ArrayList<>();
 
     private record Restore(RestoreRequest request, CompletableFuture<Optional<RestoredEpoch>> result, long startNs) {}
 
@@ -391,8 +395,11 @@ public final class SnapshotRestorer {
         lastProgressNs = header.equals(requestedHeader) ? lastProgressNs : clock.nanoTime();
         requestedHeader = header;
         deadlineNs = clock.nanoTime() + ChunkFetcher.STALL_TIMEOUT_NS;
-        holders.get(Math.floorMod(manifestRequestCount++, holders.size()))
-                .sendRequest(header.getEpoch(), SnapshotFrame.MANIFEST_INDEX);
+        // A rotation by index could repeat a silent holder, because the list grows as summaries arrive.
+        SnapshotPeer holder = Collections.min(holders, Comparator.comparingInt(askedPeers::indexOf));
+        askedPeers.remove(holder);
+        askedPeers.add(holder);
+        holder.sendRequest(header.getEpoch(), SnapshotFrame.MANIFEST_INDEX);
     }
 
     private void startLoader(SnapshotManifest manifest, boolean isDownload) {
