@@ -9,3 +9,5 @@ The registry kept the receipt with the most entries, which was the saved one of 
 that one did not void the operators' later receipts. Receipts are now ordered by their count of accepted losses first.
 
 Cost: none. `DepositRecoveryTest.oneAcceptanceEndsASecondReturnToTheSameBackup` shows it.
+
+The tester's script, rerun on the fix, no longer reproduces it: the second alarm has the later numbers, and one command ends it.

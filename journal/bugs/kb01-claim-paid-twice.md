@@ -30,6 +30,6 @@ The alarm and `lucerna_registry_is_healthy` report it after 15 s.
 small synced write on its log's disk when the journal has changed, at most 5 a second, and the leader one more for each page of deposits.
 The effect on order latency was not measured.
 
-**What remains** is [new-registry-01](new-registry-01-changes-without-receipt.md).
+**The remainder** was [new-registry-01](new-registry-01-changes-without-receipt.md).
 
 **Test.** `JournalConfirmationTest`.

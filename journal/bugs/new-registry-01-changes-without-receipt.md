@@ -1,22 +1,39 @@
 # new-registry-01: A rollback of both copies goes undetected if no receipt covers the lost changes
 
-State: open.
+State: fixed.
 
-**Found** while fixing [kb01](kb01-claim-paid-twice.md), of which it is the remainder.
+**Found** while fixing [kb01](kb01-claim-paid-twice.md), of which it is the remainder. An independent model tester showed it for changes made while only a minority of the operators ran.
 
-**Symptom.** Both copies return to a state that still contains every operator's receipt. The changes after it, which were made in the last
-200 ms or while no operator ran, are lost with no alarm. A lost claim can be paid again, into a wallet that has lost the first payment. A
-lost deposit that was not credited is back in its wallet. A credited one is always detected. An independent model tester showed that
-changes made while only a minority of the operators ran are affected too, if the other operators confirm the journal.
+**Symptom.** Both copies returned to a state that contained a majority's receipts. The later changes were lost with no alarm, and a confirmed claim was paid again.
 
-**Why it stays.** Claims are promised to work while every operator is down. Such a claim is recorded on the two copies and nowhere else, so after
-both lose it, every disk is as if it had never been made, and no check can tell the two histories apart. The only fix is to confirm no
-transfer before a majority of operators has synced its receipt. That ends claims during an outage of the cluster, which is when they
-matter most. Waiting only while operators answer would again let a timeout end a safety check.
+**Cause.** The check after a start hears from a majority, but no change waited until a majority had its receipt.
 
-That fix was designed a second time, and again not built. An operator fetches a receipt at one poll and shows that it has saved it at the next, so each
-claim would wait 200 to 400 ms, and every claim during a loss of the majority would end with an unknown outcome. That ordinary fault would break a promise, to
-cover a rollback of two disks in which the first payment leaves the wallet too, so that no money is created. A mark of the last claim beside the registry's keys
-would detect old data directories, but not the old disk images or the lost hosts that are the usual reason for two old copies.
+**Fix.** `ReceiptQuorum` holds back the answer to a deposit, funding or claim until a majority has presented a receipt for the end of the journal. The two majorities intersect.
 
-**Test.** `JournalConfirmationTest.paysNoClaimAgainThatNoReceiptCovers`, an expected failure.
+| Case | Rule |
+| --- | --- |
+| The operator could not write the receipt | It presents only what it has synced |
+| A repetition changes nothing | It waits too, because the first attempt may lack receipts |
+| No majority has stored a receipt for 5 s, or no cluster has run yet | The attempt is refused before the transaction. The status is 503 with that cause, because a 4xx would also deny an earlier attempt whose outcome is unknown |
+| The majority is lost later | 503 after 10 s, and the outcome is unknown |
+| A pending cluster can take over without the registry, and then confirm an old journal | Both clusters need a majority, until the pending one has an active leader |
+| Operators of 4cf8e2c | They count. They do not sync their receipts, so a power loss can still take one |
+| Operators of 864b79d | They count without a receipt, or transfers would stop while they run |
+| A restore | It keeps the receipts, and an empty operator gets one at its first request |
+| The operators stay down | `registry --confirm-journal` waives the receipts until a majority returns |
+| The requests of one address run in sequence | The wait is a future outside that queue |
+| The leader reads an announcement after its last receipt | It renews the receipt before it logs the announcement |
+
+No message or table is new. Reads do not wait, so a wallet can show a transfer whose outcome is still unknown.
+
+The fix was designed twice before and not built, because claims were promised to work while the cluster is down. That promise is withdrawn. A mark of the last claim
+beside the registry's keys was rejected, because it returns with an old disk image.
+
+**Cost.** Transfers need a majority of the operators, and during a pending upgrade of both clusters. Each waits for two renewals, so operators renew every 25 ms for a second
+after a change, with up to 40 small synced writes a second on the log's disk. On 32 cores at a load average of 180, fundings in sequence took a median of 176 ms, and 229 ms after an idle period.
+An idle machine and the effect on order latency were not measured.
+
+**Test.** `ReceiptQuorumTest`, `JournalConfirmationTest.paysNoClaimAgainThatNoReceiptCovers` and `DepositRecoveryTest.presentsNoReceiptThatItCouldNotStore`.
+
+The tester's script ignores the answer to its first claim, which is now an unknown outcome, and so still reports the only confirmed payment as a second one. In an adapted
+copy, the claim was refused without a change while a minority ran and paid once a majority ran, and the rollback then raised the alarm.

@@ -4,6 +4,7 @@ import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
 import com.lucerna.exchange.settlement.RegistryTls;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
 import com.lucerna.exchange.transport.CertificateSubjects;
 import com.lucerna.exchange.transport.PeerIdentity;
 import java.io.InputStream;
@@ -13,17 +14,22 @@ import java.util.Optional;
 import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
 
-/** Passes the evidence in operators' requests to a {@link JournalConfirmation}, and admits changes only once it suffices. */
+/**
+ * Passes the evidence in operators' requests to a {@link JournalConfirmation} and a {@link ReceiptQuorum}. The first admits
+ * changes, and the second releases the responses to transfers.
+ */
 final class ConfirmingRoutes implements Routes {
     private static final String ANONYMOUS_SOURCE = "anonymous";
 
     private final SqliteRegistry registry;
     private final JournalConfirmation confirmation;
+    private final ReceiptQuorum quorum;
     private final RegistryRoutes routes;
 
-    ConfirmingRoutes(SqliteRegistry registry, JournalConfirmation confirmation) {
+    ConfirmingRoutes(SqliteRegistry registry, JournalConfirmation confirmation, ReceiptQuorum quorum) {
         this.registry = registry;
         this.confirmation = confirmation;
+        this.quorum = quorum;
         routes = new RegistryRoutes(registry);
     }
 
@@ -33,6 +39,7 @@ final class ConfirmingRoutes implements Routes {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // RequestHandler answers when a returned future completes.
     public Object handleRequest(Object source, String method, URI uri, InputStream body) {
         Optional<PeerIdentity> operator = findOperator(source);
         switch (RegistryRoutes.formatRoute(method, RegistryRoutes.matchPath(uri))) {
@@ -43,12 +50,20 @@ final class ConfirmingRoutes implements Routes {
                 confirmJournal(source);
                 return Map.of();
             }
-            case "GET clusters" -> operator.ifPresent(confirmation::addClusterPoll);
+            case "GET clusters" ->
+                operator.filter(confirmation::addClusterPoll).ifPresent(quorum::addOperatorWithoutReceipts);
             case "GET deposits" ->
-                operator.ifPresent(leader -> confirmation.addDepositCursor(
-                        leader, RegistryRoutes.parsePage(uri).after()));
-            case "POST deposits", "POST claims", "POST fundings" ->
-                confirmation.requireStage(JournalConfirmation.Stage.COMPLETE, operator.isEmpty());
+                operator.ifPresent(leader -> {
+                    confirmation.addDepositCursor(
+                            leader, RegistryRoutes.parsePage(uri).after());
+                    quorum.setLeaderGeneration(leader.generation());
+                });
+            case "POST deposits", "POST claims", "POST fundings" -> {
+                admitTransfer(operator.isEmpty());
+                Object response = routes.handleRequest(method, uri, body);
+                // A repetition waits too, because the entry of its first attempt may still lack receipts.
+                return quorum.awaitCoverage().thenApply(_ -> response);
+            }
             case "POST checkpoints", "POST approvals", "POST announcements", "POST aborts" ->
                 confirmation.requireStage(JournalConfirmation.Stage.RECEIPTS_MATCH, operator.isEmpty());
             case "POST keychanges" -> {
@@ -63,12 +78,26 @@ final class ConfirmingRoutes implements Routes {
         return routes.handleRequest(method, uri, body);
     }
 
+    /** The status is 503, because a 4xx would also deny the effect of an earlier attempt whose outcome is unknown. */
+    private void admitTransfer(boolean canWait) {
+        confirmation.requireStage(JournalConfirmation.Stage.COMPLETE, canWait);
+        if (!confirmation.waitForEvidence(quorum::isAvailable, canWait)) {
+            throw new RegistryUnavailableException(
+                    "this attempt was refused and changed nothing: a transfer needs a majority of the operators, and "
+                            + quorum.listSilentOperators() + " store no receipts");
+        }
+    }
+
     /** An unconfirmed registry issues no receipt, because that would confirm an old journal after the next start. */
     private JournalReceipt renewReceipt(Optional<PeerIdentity> operator, JournalReceipt earlier) {
         operator.ifPresent(confirmation::addReceiptRequest);
         JournalReceipt current = registry.renewReceipt(earlier);
         operator.ifPresent(identity -> confirmation.addReceipt(identity, earlier));
-        return confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH) ? current : earlier;
+        if (!confirmation.hasReached(JournalConfirmation.Stage.RECEIPTS_MATCH)) {
+            return earlier;
+        }
+        operator.ifPresent(identity -> quorum.addRenewal(identity, earlier, current));
+        return current;
     }
 
     private void confirmJournal(Object source) {
@@ -77,6 +106,7 @@ final class ConfirmingRoutes implements Routes {
                     RefusalCode.UNAUTHORIZED, "source=" + source + " lacks the registry's certificate");
         }
         confirmation.confirmByAdministrator();
+        quorum.waiveReceipts();
     }
 
     private static Optional<PeerIdentity> findOperator(Object source) {

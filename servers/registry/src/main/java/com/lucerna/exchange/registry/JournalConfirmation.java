@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,8 @@ final class JournalConfirmation {
 
     /** Null until the registry has caught up. */
     private volatile @Nullable Long startNs;
+    /** Null until a wait for evidence has timed out. */
+    private volatile @Nullable Long lastTimeoutNs;
 
     JournalConfirmation(Registry registry, Digest secret, NanoClock clock) {
         this.registry = registry;
@@ -95,11 +98,13 @@ final class JournalConfirmation {
         }
     }
 
-    /** An operator with receipts presents one before each request for the clusters. One of release 0.1.0 never does. */
-    synchronized void addClusterPoll(PeerIdentity operator) {
-        if (stage != Stage.COMPLETE && !clusterPollers.add(operator)) {
+    /** Returns whether {@code operator} is of release 0.1.0. Any other presents a receipt before each request for the clusters. */
+    synchronized boolean addClusterPoll(PeerIdentity operator) {
+        boolean isWithoutReceipts = !clusterPollers.add(operator);
+        if (stage != Stage.COMPLETE && isWithoutReceipts) {
             witnesses.add(operator);
         }
+        return isWithoutReceipts;
     }
 
     /** Only an active leader requests deposits, and it requests those after the last one that its engine has credited. */
@@ -128,13 +133,29 @@ final class JournalConfirmation {
 
     /** Throws unless the stage is reached. An operator's request must not wait, because its evidence queues behind it. */
     void requireStage(Stage requiredStage, boolean canWait) {
+        if (!waitForEvidence(() -> hasReached(requiredStage), canWait)) {
+            throw new RegistryUnavailableException(describeMissingEvidence());
+        }
+    }
+
+    /**
+     * Returns whether {@code hasEvidence} holds before the timeout. A wait delays the other requests of its source, so for
+     * {@link #REQUEST_TIMEOUT_NS} after a timeout no request waits.
+     */
+    boolean waitForEvidence(BooleanSupplier hasEvidence, boolean canWait) {
         long requestNs = clock.nanoTime();
-        while (!hasReached(requiredStage)) {
-            if (!canWait || (isOverdue() && clock.nanoTime() - requestNs >= REQUEST_TIMEOUT_NS)) {
-                throw new RegistryUnavailableException(describeMissingEvidence());
+        Long timeoutNs = lastTimeoutNs;
+        if (!canWait || (timeoutNs != null && requestNs - timeoutNs < REQUEST_TIMEOUT_NS)) {
+            return hasEvidence.getAsBoolean();
+        }
+        while (!hasEvidence.getAsBoolean()) {
+            if (isOverdue() && clock.nanoTime() - requestNs >= REQUEST_TIMEOUT_NS) {
+                lastTimeoutNs = clock.nanoTime();
+                return false;
             }
             LockSupport.parkNanos(POLL_INTERVAL_NS);
         }
+        return true;
     }
 
     /** Returns nothing while the registry answers no request, which has an alarm of its own. */
@@ -183,7 +204,7 @@ final class JournalConfirmation {
                         .allMatch(member -> witnesses.contains(member) || operatorsWithoutReceipt.contains(member));
     }
 
-    private static List<PeerIdentity> listMembers(ClusterDescription cluster) {
+    static List<PeerIdentity> listMembers(ClusterDescription cluster) {
         return cluster.members().stream()
                 .map(member -> new PeerIdentity(PeerIdentity.Role.OPERATOR, cluster.generation(), member.id()))
                 .toList();

@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
+import org.agrona.concurrent.SystemNanoClock;
 
 /** Serves a {@link Registry} as JSON over HTTPS. A client's certificate is optional. */
 public final class RegistryServer implements AutoCloseable {
@@ -31,7 +32,15 @@ public final class RegistryServer implements AutoCloseable {
     private final InetSocketAddress boundAddress;
 
     public RegistryServer(StoredRegistry stored, InetSocketAddress address, SslContext tls) {
-        this(new ConfirmingRoutes(stored.getRegistry(), stored.getConfirmation()), address, tls, new UploadBudget());
+        this(
+                new ConfirmingRoutes(
+                        stored.getRegistry(),
+                        stored.getConfirmation(),
+                        new ReceiptQuorum(
+                                stored.getRegistry(), SystemNanoClock.INSTANCE, ReceiptQuorum.COVERAGE_TIMEOUT)),
+                address,
+                tls,
+                new UploadBudget());
     }
 
     /** Serves the mirror's copy of the journal instead. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +61,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable RequestBody body;
 
-    private @Nullable CompletableFuture<FullHttpResponse> answer;
+    private @Nullable CompletableFuture<CompletableFuture<FullHttpResponse>> answer;
     private @Nullable Future<?> timeout;
 
     RequestHandler(
@@ -124,35 +125,46 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     private void startAnswer(ChannelHandlerContext context, HttpRequest head, RequestBody content) {
         cancelTimeout();
         answer = scheduler.scheduleRequest(source, () -> answerRequest(head, content));
-        answer.whenCompleteAsync(
-                (response, failure) -> {
-                    answer = null;
-                    startTimeout(context);
-                    if (failure == null) {
-                        context.writeAndFlush(response);
-                    } else {
-                        context.close();
-                    }
-                },
-                context.executor());
+        answer.thenCompose(Function.identity())
+                .whenCompleteAsync(
+                        (response, failure) -> {
+                            answer = null;
+                            startTimeout(context);
+                            if (failure == null) {
+                                context.writeAndFlush(response);
+                            } else {
+                                context.close();
+                            }
+                        },
+                        context.executor());
     }
 
-    private FullHttpResponse answerRequest(HttpRequest head, RequestBody content) {
-        try {
-            return createResponse(
-                    HttpResponseStatus.OK.code(), content.consumeContent(input -> routeRequest(head, input)));
-        } catch (RegistryUnavailableException e) {
-            LOGGER.debug("request failed: uri={}", head.uri(), e);
-            // The message of a nested failure names files and hosts, which are not for anonymous clients.
-            return e.getCause() == null
-                    ? createUnavailableResponse(String.valueOf(e.getMessage()))
-                    : createUnavailableResponse();
-        } catch (RegistryRefusalException e) {
-            return createResponse(e.getCode().getHttpStatus(), e.toRefusal());
-        } catch (RuntimeException e) {
-            LOGGER.error("request failed: uri={}", head.uri(), e);
-            return createUnavailableResponse();
-        }
+    private CompletableFuture<FullHttpResponse> answerRequest(HttpRequest head, RequestBody content) {
+        return CompletableFuture.completedFuture(content)
+                .thenCompose(_ -> toFuture(content.consumeContent(input -> routeRequest(head, input))))
+                .thenApply(value -> createResponse(HttpResponseStatus.OK.code(), value))
+                .exceptionally(failure -> createFailureResponse(head, failure.getCause()));
+    }
+
+    private static CompletableFuture<?> toFuture(Object result) {
+        return result instanceof CompletableFuture<?> future ? future : CompletableFuture.completedFuture(result);
+    }
+
+    private static FullHttpResponse createFailureResponse(HttpRequest head, @Nullable Throwable failure) {
+        return switch (failure) {
+            case RegistryUnavailableException e -> {
+                LOGGER.debug("request failed: uri={}", head.uri(), e);
+                // The message of a nested failure names files and hosts, which are not for anonymous clients.
+                yield e.getCause() == null
+                        ? createUnavailableResponse(String.valueOf(e.getMessage()))
+                        : createUnavailableResponse();
+            }
+            case RegistryRefusalException e -> createResponse(e.getCode().getHttpStatus(), e.toRefusal());
+            case null, default -> {
+                LOGGER.error("request failed: uri={}", head.uri(), failure);
+                yield createUnavailableResponse();
+            }
+        };
     }
 
     private Object routeRequest(HttpRequest head, InputStream input) {

@@ -5,7 +5,7 @@ import java.net.URI;
 
 /** The requests that a {@link RegistryServer} answers. */
 interface Routes {
-    /** Returns the value of the response's body. */
+    /** Returns the value of the response's body, or a future of it, which does not delay the source's next request. */
     Object handleRequest(String method, URI uri, InputStream body);
 
     /** Handles a request of {@code source}, which is a certificate's subject or an address. */

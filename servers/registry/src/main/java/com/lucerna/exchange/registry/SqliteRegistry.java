@@ -99,6 +99,10 @@ public final class SqliteRegistry implements Registry, AutoCloseable {
         return receipts.hasSeenLoss() ? tables.computeReadOnly(receipts::findLostReceipt) : Optional.empty();
     }
 
+    long getEntryCount() {
+        return tables.getEntryCount();
+    }
+
     List<DepositReceipt> listLostDeposits() {
         return depositReceipts.hasLostReceipts()
                 ? tables.computeReadOnly(depositReceipts::listLostReceipts)

@@ -2,24 +2,23 @@ package com.lucerna.exchange.registry;
 
 import static com.lucerna.exchange.registry.RegistryFixture.EXCHANGE_ID;
 import static com.lucerna.exchange.registry.RegistryFixture.GENESIS;
+import static com.lucerna.exchange.registry.RegistryFixture.createOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lucerna.exchange.checkpoint.WithdrawalProof;
-import com.lucerna.exchange.expectation.ExpectedFailure;
 import com.lucerna.exchange.registry.journal.MemoryJournal;
 import com.lucerna.exchange.registry.journal.MirroredJournal;
 import com.lucerna.exchange.settlement.ClaimReceipt;
 import com.lucerna.exchange.settlement.JournalReceipt;
 import com.lucerna.exchange.settlement.KeyChanges;
 import com.lucerna.exchange.settlement.RefusalCode;
-import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryTls;
 import com.lucerna.exchange.settlement.RegistryUnavailableException;
-import java.io.ByteArrayInputStream;
-import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +31,7 @@ class JournalConfirmationTest {
     private static final Object REGISTRY = new X500Principal(RegistryTls.REGISTRY_SUBJECT);
 
     private final List<MemoryJournal> copies = List.of(new MemoryJournal(EXCHANGE_ID), new MemoryJournal(EXCHANGE_ID));
+    private final Map<Object, JournalReceipt> lastPresentedReceipts = new HashMap<>();
     private long nowNs;
     private SqliteRegistry registry;
     private JournalConfirmation confirmation;
@@ -144,7 +144,10 @@ class JournalConfirmationTest {
 
         pollClusters(2);
         pollClusters(2);
-        assertThat(claimWithdrawal()).isEqualTo(100);
+        CompletableFuture<?> response = sendClaim();
+        pollClusters(0);
+        pollClusters(2);
+        assertThat(((ClaimReceipt) response.resultNow()).paidAmount()).isEqualTo(100);
     }
 
     @Test
@@ -161,14 +164,18 @@ class JournalConfirmationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "new-registry-01", message = "the second payment")
     void paysNoClaimAgainThatNoReceiptCovers() {
         confirmByOperators(receipt);
         assertThat(claimWithdrawal()).isEqualTo(100);
-        restartAt(receipt);
-        confirmByOperators(receipt);
+        JournalReceipt storedReceipt = lastPresentedReceipts.get(createOperator(1, 2));
 
-        assertThat(claimWithdrawal()).as("the second payment").isZero();
+        restartAt(receipt);
+        presentReceipt(1, 1, receipt);
+        pollDeposits(1, 1);
+
+        assertClaimRefused("no receipt from [operator-1-0, operator-1-2]");
+        assertThatThrownBy(() -> presentReceipt(1, 2, storedReceipt)).hasMessageContaining("lack confirmed entries");
+        assertClaimRefused("lack confirmed entries");
     }
 
     private void startRegistry() {
@@ -177,7 +184,9 @@ class JournalConfirmationTest {
         confirmation = new JournalConfirmation(
                 registry, GENESIS.walletMasterSecret(), () -> nowNs += TimeUnit.HOURS.toNanos(1));
         confirmation.markStarted();
-        routes = new ConfirmingRoutes(registry, confirmation);
+        routes = new ConfirmingRoutes(
+                registry, confirmation, new ReceiptQuorum(registry, () -> 0, ReceiptQuorum.COVERAGE_TIMEOUT));
+        lastPresentedReceipts.clear();
     }
 
     private void restartAt(JournalReceipt lastReceipt) {
@@ -197,7 +206,18 @@ class JournalConfirmationTest {
     }
 
     private JournalReceipt presentReceipt(int generation, int operatorId, JournalReceipt presented) {
-        return (JournalReceipt) sendRequest(createOperator(generation, operatorId), "POST", "receipts", presented);
+        return presentReceipt(createOperator(generation, operatorId), presented);
+    }
+
+    private JournalReceipt presentReceipt(Object operator, JournalReceipt presented) {
+        lastPresentedReceipts.put(operator, presented);
+        return (JournalReceipt) sendRequest(operator, "POST", "receipts", presented);
+    }
+
+    /** Lets each operator that has presented a receipt since the start fetch the next one, and present that. */
+    private void renewReceipts() {
+        Map.copyOf(lastPresentedReceipts)
+                .forEach((operator, presented) -> presentReceipt(operator, presentReceipt(operator, presented)));
     }
 
     private void pollDeposits(int generation, long cursor) {
@@ -208,25 +228,28 @@ class JournalConfirmationTest {
         sendRequest(createOperator(1, operatorId), "GET", "clusters", Map.of());
     }
 
+    /** Claims from a confirmed journal, while the operators renew their receipts until the response. */
     private long claimWithdrawal() {
-        return ((ClaimReceipt) sendRequest(TRADER, "POST", "claims", proof)).paidAmount();
+        assertThat(confirmation.hasReached(JournalConfirmation.Stage.COMPLETE)).isTrue();
+        renewReceipts();
+        CompletableFuture<?> response = sendClaim();
+        if (!response.isDone()) {
+            renewReceipts();
+        }
+        return ((ClaimReceipt) response.resultNow()).paidAmount();
+    }
+
+    private CompletableFuture<?> sendClaim() {
+        return (CompletableFuture<?>) sendRequest(TRADER, "POST", "claims", proof);
     }
 
     private void assertClaimRefused(String expectedCause) {
-        assertThatThrownBy(this::claimWithdrawal)
+        assertThatThrownBy(this::sendClaim)
                 .isInstanceOf(RegistryUnavailableException.class)
                 .hasMessageContaining(expectedCause);
     }
 
     private Object sendRequest(Object source, String method, String path, Object body) {
-        return routes.handleRequest(
-                source,
-                method,
-                URI.create("/v1/" + path),
-                new ByteArrayInputStream(RegistryJson.MAPPER.writeValueAsBytes(body)));
-    }
-
-    private static X500Principal createOperator(int generation, int operatorId) {
-        return new X500Principal("CN=operator-" + generation + "-" + operatorId);
+        return RegistryFixture.sendRequest(routes, source, method, path, body);
     }
 }

@@ -26,11 +26,15 @@ import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
 import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
+import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
+import java.io.ByteArrayInputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import javax.security.auth.x500.X500Principal;
 
 /** Seeded keys and signed statements for the registry's tests. Generations 1 and 3 have 3 members, and 2 has 5. */
 final class RegistryFixture {
@@ -117,6 +121,18 @@ final class RegistryFixture {
     static AbortCertificate createAbort(long announcementId, int generation, int... memberIds) {
         var abort = new Abort(EXCHANGE_ID, generation, announcementId);
         return new AbortCertificate(abort, signStatement(abort, generation, memberIds));
+    }
+
+    static Object sendRequest(Routes routes, Object source, String method, String path, Object body) {
+        return routes.handleRequest(
+                source,
+                method,
+                URI.create("/v1/" + path),
+                new ByteArrayInputStream(RegistryJson.MAPPER.writeValueAsBytes(body)));
+    }
+
+    static X500Principal createOperator(int generation, int operatorId) {
+        return new X500Principal("CN=operator-" + generation + "-" + operatorId);
     }
 
     static void assertRefused(RefusalCode expectedCode, Runnable request) {

@@ -89,6 +89,32 @@ class RegistryServerTest {
     }
 
     @Test
+    void deferredResponseDelaysNoOtherRequestOfItsSource() {
+        var hasArrived = new CompletableFuture<Void>();
+        var deferred = new CompletableFuture<Object>();
+        var routes = new RegistryRoutes(registry);
+        RegistryServer server = startServer(
+                (method, uri, body) -> {
+                    Object response = routes.handleRequest(method, uri, body);
+                    return method.equals("POST") && hasArrived.complete(null)
+                            ? deferred.thenApply(_ -> response)
+                            : response;
+                },
+                Role.REGISTRY,
+                "127.0.0.1",
+                new UploadBudget());
+        HttpRegistry client = createOperatorClient(server);
+        var funding = CompletableFuture.supplyAsync(() -> client.fundAccounts(LARGE_REQUEST));
+        hasArrived.join();
+
+        assertThat(client.getStatus().lastDepositNumber()).isEqualTo(5_000);
+        assertThat(funding).isNotDone();
+
+        deferred.completeExceptionally(new RegistryUnavailableException("no receipts"));
+        assertThatThrownBy(funding::join).hasMessageContaining("status=503: no receipts");
+    }
+
+    @Test
     void closesTheConnectionOfARevokedCertificate() throws Exception {
         InetSocketAddress address = startServer(Role.REGISTRY, "127.0.0.1").getAddress();
         try (var socket =

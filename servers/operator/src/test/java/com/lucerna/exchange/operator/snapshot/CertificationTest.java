@@ -12,9 +12,12 @@ import com.lucerna.exchange.operator.snapshot.format.SnapshotFiles;
 import com.lucerna.exchange.operator.snapshot.registry.RegistryPoller;
 import com.lucerna.exchange.settlement.FundingRequest;
 import com.lucerna.exchange.settlement.Grant;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -236,7 +239,7 @@ class CertificationTest {
                 FundingRequest.createFaucetRequest(2, Collections.nCopies(1500, new Grant(9, 0, 1))));
         cluster.announceHandoff(5, 2);
         var nowNs = new AtomicLong();
-        var poller = new RegistryPoller(cluster.createRegistryClient(), () -> {}, nowNs::get, () -> {});
+        var poller = new RegistryPoller(cluster.createRegistryClient(), () -> false, nowNs::get, () -> {});
         poller.doWork();
         for (long cursor : new long[] {0, 1000}) {
             poller.setDepositCursor(cursor);
@@ -248,6 +251,39 @@ class CertificationTest {
         nowNs.set(TimeUnit.SECONDS.toNanos(1));
         poller.doWork();
         assertThat(poller.getPendingAnnouncement().announcementId()).isEqualTo(5);
+    }
+
+    @Test
+    void pollerPresentsANewReceiptSoonAndThenSlowsDown() {
+        var nowMs = new AtomicLong();
+        List<Long> renewalTimesMs = new ArrayList<>();
+        var poller = new RegistryPoller(
+                cluster.createRegistryClient(),
+                () -> renewalTimesMs.add(nowMs.get()) && nowMs.get() == 200,
+                () -> TimeUnit.MILLISECONDS.toNanos(nowMs.get()),
+                () -> {});
+        for (; nowMs.get() <= 1600; nowMs.incrementAndGet()) {
+            poller.doWork();
+        }
+        assertThat(renewalTimesMs).startsWith(0L, 200L, 225L, 250L).endsWith(1200L, 1400L, 1600L);
+    }
+
+    @Test
+    void pollerReportsNoAnnouncementBeforeAReceiptCoversIt() {
+        var isAnnounced = new AtomicBoolean();
+        var poller = new RegistryPoller(
+                cluster.createRegistryClient(),
+                () -> {
+                    if (isAnnounced.getAndSet(true)) {
+                        throw new RegistryUnavailableException("the registry has stopped");
+                    }
+                    cluster.announceHandoff(5, 2);
+                    return false;
+                },
+                () -> 0,
+                () -> {});
+        poller.doWork();
+        assertThat(poller.getPendingAnnouncement()).isNull();
     }
 
     @Test

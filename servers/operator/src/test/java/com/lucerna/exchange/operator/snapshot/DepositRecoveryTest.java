@@ -34,6 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -178,6 +180,46 @@ class DepositRecoveryTest {
         operator.renewReceipt();
 
         assertThat(directory.resolve("registry-clusters.json")).exists();
+    }
+
+    @Test
+    void presentsNoReceiptThatItCouldNotStore() throws IOException {
+        List<Object> presented = new ArrayList<>();
+        var operator = new ReceiptFile(
+                interceptRenewals(earlier -> {
+                    presented.add(earlier);
+                    return registry.renewReceipt(earlier);
+                }),
+                directory);
+        Path file = Files.createDirectory(directory.resolve("registry-receipt.json"));
+        assertThat(operator.renewReceipt()).isFalse();
+        Files.delete(file);
+        assertThat(operator.renewReceipt()).isTrue();
+        assertThat(operator.renewReceipt()).isFalse();
+
+        assertThat(presented).containsExactly(JournalReceipt.NONE, JournalReceipt.NONE, JournalReceipt.readFile(file));
+    }
+
+    @Test
+    void ignoresOnlyTheRefusalOfARegistryWithoutReceipts() {
+        Function<RefusalCode, ReceiptFile> createOperator = code -> new ReceiptFile(
+                interceptRenewals(_ -> {
+                    throw new RegistryRefusalException(code, "refused");
+                }),
+                directory);
+
+        assertThat(createOperator.apply(RefusalCode.NOT_FOUND).renewReceipt()).isFalse();
+        assertThatThrownBy(createOperator.apply(RefusalCode.INVALID_REQUEST)::renewReceipt)
+                .isInstanceOf(RegistryRefusalException.class);
+    }
+
+    private Registry interceptRenewals(UnaryOperator<JournalReceipt> renewal) {
+        return (Registry) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Registry.class},
+                (_, method, arguments) -> method.getName().equals("renewReceipt")
+                        ? renewal.apply((JournalReceipt) arguments[0])
+                        : method.invoke(registry, arguments));
     }
 
     @Test

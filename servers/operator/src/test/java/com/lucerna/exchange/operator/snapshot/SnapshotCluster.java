@@ -93,7 +93,7 @@ final class SnapshotCluster implements AutoCloseable {
                             SETTINGS.ioBlockKib()),
                     new MemberKey(id, createKey(generation, id)),
                     network,
-                    new RegistryAccess(createRegistryClient(), Runnable::run, () -> {}),
+                    new RegistryAccess(createRegistryClient(), Runnable::run, () -> false),
                     new SnapshotCallbacks(_ -> restorer = new SyntheticState.Restorer(), () -> isLogSpaceLow, () -> {}),
                     SETTINGS,
                     () -> nowNs,

@@ -72,7 +72,7 @@ public final class RegistryCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--confirm-journal",
             description =
-                    "Instead of serving, tells the running registry that its disks are not old, so that it accepts changes without operators.")
+                    "Instead of serving, tells the running registry that its disks are not old, so that it accepts changes without operators until a majority returns.")
     private boolean isJournalConfirmed;
 
     @Spec

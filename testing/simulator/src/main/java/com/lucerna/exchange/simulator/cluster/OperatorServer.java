@@ -122,7 +122,7 @@ public final class OperatorServer extends Server {
                         new RegistryAccess(
                                 environment.registry().createServerAccess(() -> isRegistryCut),
                                 process.createExecutor(this::drawRegistryCallNs),
-                                () -> {})),
+                                () -> false)),
                 this::wrapEngine);
         node.getAgents().forEach((role, agent) -> {
             switch (role) {

@@ -114,6 +114,7 @@ class WithdrawalTest {
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
         trading.cluster.listOperators().forEach(trading.cluster::killNode);
+        trading.runCommand("registry", "--confirm-journal").expectSuccess();
         assertThat(trading.runCommand("claim", "--account", accountId).expectSuccess())
                 .contains("paid=0.000000");
 

@@ -2,6 +2,7 @@ package com.lucerna.exchange.operator.snapshot.registry;
 
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RefusalCode;
 import com.lucerna.exchange.settlement.Registry;
 import com.lucerna.exchange.settlement.RegistryJson;
 import com.lucerna.exchange.settlement.RegistryRefusalException;
@@ -29,8 +30,9 @@ public final class ReceiptFile {
     private final Path file;
     private final DepositReceiptStore deposits;
     private final ClusterReceiptStore clusters;
-    private @Nullable JournalReceipt receipt;
-    private JournalReceipt savedReceipt = JournalReceipt.NONE;
+    /** Null until the file is read. */
+    private @Nullable JournalReceipt savedReceipt;
+
     private JournalReceipt receiptOfClusters = JournalReceipt.NONE;
     private int failureCount;
     private boolean isWriteFailing;
@@ -42,18 +44,19 @@ public final class ReceiptFile {
         deposits = new DepositReceiptStore(registry, dataDirectory.resolve(NAME_PREFIX + "deposits.jsonl"));
     }
 
-    /** Presents the receipt, and keeps the new one. It throws if the registry does not answer. */
-    public void renewReceipt() {
-        if (receipt == null) {
-            savedReceipt = JournalReceipt.readFile(file);
-            receipt = savedReceipt;
-        }
-        receipt = exchangeReceipt(receipt);
+    /**
+     * Presents the receipt, keeps the new one, and returns whether it has saved another. It presents only a synced receipt,
+     * because the registry then confirms the transfers that it covers. It throws if the registry does not answer.
+     */
+    public boolean renewReceipt() {
+        JournalReceipt earlier = savedReceipt == null ? JournalReceipt.readFile(file) : savedReceipt;
+        savedReceipt = earlier;
+        JournalReceipt receipt = exchangeReceipt(earlier);
         try {
-            if (receipt.lossCount() != savedReceipt.lossCount()) {
+            if (receipt.lossCount() != earlier.lossCount()) {
                 deposits.archiveReceipts(".loss-" + receipt.lossCount());
             }
-            if (!receipt.equals(savedReceipt)) {
+            if (!receipt.equals(earlier)) {
                 saveReceipt(receipt);
             }
             deposits.fetchReceipts(receipt.lastDepositNumber());
@@ -68,6 +71,7 @@ public final class ReceiptFile {
             }
             isWriteFailing = true;
         }
+        return !earlier.equals(savedReceipt);
     }
 
     /** Presents the stored receipts and changes no file. It throws if the registry does not answer, or has lost entries. */
@@ -80,7 +84,10 @@ public final class ReceiptFile {
             JournalReceipt current = registry.renewReceipt(earlier);
             failureCount = 0;
             return current;
-        } catch (RegistryRefusalException _) {
+        } catch (RegistryRefusalException e) {
+            if (e.getCode() != RefusalCode.NOT_FOUND) {
+                throw e;
+            }
             // The registry of release 0.1.0 issues no receipts.
             return earlier;
         } catch (RegistryUnavailableException e) {

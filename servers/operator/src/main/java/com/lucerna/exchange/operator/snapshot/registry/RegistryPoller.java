@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,15 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     private static final Logger LOGGER = LoggerFactory.getLogger(RegistryPoller.class);
     private static final long DEPOSIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long ANNOUNCEMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** A transfer waits for one renewal that fetches its receipt and one that presents it. Each may sync the log's disk. */
+    private static final long RENEWAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    /** The renewals at that interval after each new receipt. Otherwise each poll for announcements makes one. */
+    private static final int EXTRA_RENEWAL_COUNT = 40;
+
     private static final int PAGE_LENGTH = 1000;
 
     private final Registry registry;
-    private final Runnable receiptRenewal;
+    private final BooleanSupplier receiptRenewal;
     private final NanoClock clock;
     private final Runnable wakeConsumer;
     private volatile long depositCursor = -1;
@@ -34,12 +40,14 @@ public final class RegistryPoller implements Agent, RegistryFeed {
     private final AtomicLong pollCount = new AtomicLong();
     private long nextDepositPollNs;
     private long nextAnnouncementPollNs;
+    private long nextRenewalNs;
+    private int remainingRenewalCount;
     /** After a full page, the cursor at which the next page is fetched without waiting for the interval. */
     private long nextPageCursor = Long.MAX_VALUE;
 
     private boolean isFailing;
 
-    public RegistryPoller(Registry registry, Runnable receiptRenewal, NanoClock clock, Runnable wakeConsumer) {
+    public RegistryPoller(Registry registry, BooleanSupplier receiptRenewal, NanoClock clock, Runnable wakeConsumer) {
         this.registry = registry;
         this.receiptRenewal = receiptRenewal;
         this.clock = clock;
@@ -84,6 +92,8 @@ public final class RegistryPoller implements Agent, RegistryFeed {
                 pollAnnouncement();
             } else if (cursor >= 0 && (nowNs >= nextDepositPollNs || cursor >= nextPageCursor)) {
                 pollDeposits(cursor);
+            } else if (remainingRenewalCount > 0 && nowNs >= nextRenewalNs) {
+                renewReceipt();
             } else {
                 return 0;
             }
@@ -94,6 +104,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
                 LOGGER.warn("deposits and announcements are delayed: {}", e.toString());
             }
             isFailing = true;
+            remainingRenewalCount = 0;
             nextPageCursor = Long.MAX_VALUE;
             nextAnnouncementPollNs = clock.nanoTime() + ANNOUNCEMENT_INTERVAL_NS;
             nextDepositPollNs = nextAnnouncementPollNs;
@@ -112,7 +123,7 @@ public final class RegistryPoller implements Agent, RegistryFeed {
                 .toList();
         if (!page.isEmpty()) {
             // No deposit is credited before a receipt covers it.
-            receiptRenewal.run();
+            renewReceipt();
         }
         deposits = page;
         nextPageCursor = deposits.size() == PAGE_LENGTH ? cursor + PAGE_LENGTH : Long.MAX_VALUE;
@@ -122,9 +133,19 @@ public final class RegistryPoller implements Agent, RegistryFeed {
         }
     }
 
+    private void renewReceipt() {
+        remainingRenewalCount =
+                receiptRenewal.getAsBoolean() ? EXTRA_RENEWAL_COUNT : Math.max(0, remainingRenewalCount - 1);
+        nextRenewalNs = clock.nanoTime() + RENEWAL_INTERVAL_NS;
+    }
+
     private void pollAnnouncement() {
-        receiptRenewal.run();
+        renewReceipt();
         ClusterHistory clusters = registry.getClusters();
+        if (clusters.findPending().isPresent()) {
+            // No announcement enters the log before a receipt covers it.
+            renewReceipt();
+        }
         confirmedGeneration = clusters.getConfirmedCluster().generation();
         pendingAnnouncement = clusters.findPending()
                 .map(record -> createPlan(record.announcement()))

@@ -1,0 +1,139 @@
+package com.lucerna.exchange.registry;
+
+import com.lucerna.exchange.checkpoint.ClusterDescription;
+import com.lucerna.exchange.settlement.ClusterHistory;
+import com.lucerna.exchange.settlement.JournalReceipt;
+import com.lucerna.exchange.settlement.RegistryUnavailableException;
+import com.lucerna.exchange.transport.PeerIdentity;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.agrona.concurrent.NanoClock;
+
+/**
+ * Tracks which journal entries a majority of the operators has a synced receipt for. {@link JournalConfirmation} hears from such a
+ * majority after each start, so the loss of these entries is always detected. Thread-safe.
+ */
+final class ReceiptQuorum {
+    /** Clients allow 30 s for a change, of which the wait for the operators after a start may take 15 s. */
+    static final Duration COVERAGE_TIMEOUT = Duration.ofSeconds(10);
+    /** An operator renews its receipt every 200 ms, except while the registry executes its upload of a checkpoint. */
+    private static final long CONTACT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final SqliteRegistry registry;
+    private final NanoClock clock;
+    private final Duration coverageTimeout;
+    private final Map<PeerIdentity, JournalReceipt> issuedReceipts = new HashMap<>();
+    private final Map<PeerIdentity, Coverage> coverages = new HashMap<>();
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    private int leaderGeneration;
+    private boolean isWaived;
+
+    /** An operator has shown at {@code timeNs} that it has stored its latest receipt, which is for {@code entryCount} entries. */
+    private record Coverage(long entryCount, long timeNs) {}
+
+    private record Waiter(long entryCount, CompletableFuture<Void> future) {}
+
+    ReceiptQuorum(SqliteRegistry registry, NanoClock clock, Duration coverageTimeout) {
+        this.registry = registry;
+        this.clock = clock;
+        this.coverageTimeout = coverageTimeout;
+    }
+
+    /** An operator presents a receipt only once it has stored it. */
+    synchronized void addRenewal(PeerIdentity operator, JournalReceipt presented, JournalReceipt issued) {
+        JournalReceipt previous = issuedReceipts.put(operator, issued);
+        if (presented.equals(issued) || presented.equals(previous)) {
+            addCoverage(operator, presented.entryCount());
+        }
+    }
+
+    /** Counts an operator of release 0.1.0, which stores no receipts and would otherwise stop every transfer. */
+    synchronized void addOperatorWithoutReceipts(PeerIdentity operator) {
+        if (!issuedReceipts.containsKey(operator)) {
+            addCoverage(operator, registry.getEntryCount());
+        }
+    }
+
+    synchronized void setLeaderGeneration(int generation) {
+        leaderGeneration = generation;
+    }
+
+    /** Lets transfers go on without receipts until a majority has returned. */
+    synchronized void waiveReceipts() {
+        isWaived = true;
+        coverages.clear();
+    }
+
+    /** Returns whether a new entry can be expected to get its receipts. */
+    synchronized boolean isAvailable() {
+        return isWaived || listSilentOperators().isEmpty();
+    }
+
+    /** Returns the operators that have stored no receipt lately, in each required cluster that lacks a majority without them. */
+    synchronized List<String> listSilentOperators() {
+        long nowNs = clock.nanoTime();
+        return listMissingOperators(registry.getClusters(), coverage -> nowNs - coverage.timeNs() < CONTACT_TIMEOUT_NS);
+    }
+
+    /** Completes once receipts cover the present end of the journal, or with a {@link RegistryUnavailableException}. */
+    synchronized CompletableFuture<Void> awaitCoverage() {
+        long entryCount = registry.getEntryCount();
+        if (isWaived || isCovered(registry.getClusters(), entryCount)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var future = new CompletableFuture<Void>();
+        waiters.add(new Waiter(entryCount, future));
+        return future.orTimeout(coverageTimeout.toNanos(), TimeUnit.NANOSECONDS).exceptionally(_ -> {
+            waiters.removeIf(waiter -> waiter.future().isDone());
+            throw new RegistryUnavailableException(
+                    "the transfer is not confirmed: no majority of the operators has stored a receipt for entryCount="
+                            + entryCount + " within timeoutMs=" + coverageTimeout.toMillis());
+        });
+    }
+
+    private void addCoverage(PeerIdentity operator, long entryCount) {
+        coverages.put(operator, new Coverage(entryCount, clock.nanoTime()));
+        isWaived = isWaived && !listSilentOperators().isEmpty();
+        if (!waiters.isEmpty()) {
+            ClusterHistory history = registry.getClusters();
+            waiters.removeIf(waiter ->
+                    isCovered(history, waiter.entryCount()) && waiter.future().complete(null));
+        }
+    }
+
+    private boolean isCovered(ClusterHistory history, long entryCount) {
+        return listMissingOperators(history, coverage -> coverage.entryCount() >= entryCount)
+                .isEmpty();
+    }
+
+    private List<String> listMissingOperators(ClusterHistory history, Predicate<Coverage> isSufficient) {
+        return listRequiredClusters(history).stream()
+                .flatMap(cluster -> {
+                    List<PeerIdentity> missing = JournalConfirmation.listMembers(cluster).stream()
+                            .filter(member ->
+                                    !coverages.containsKey(member) || !isSufficient.test(coverages.get(member)))
+                            .toList();
+                    boolean hasMajority = cluster.members().size() - missing.size() >= cluster.getMajorityCount();
+                    return missing.stream().filter(_ -> !hasMajority);
+                })
+                .map(PeerIdentity::formatCommonName)
+                .toList();
+    }
+
+    /** Returns the clusters that may confirm the journal after the next start. A pending one can take over without the registry. */
+    private List<ClusterDescription> listRequiredClusters(ClusterHistory history) {
+        return history.findPending()
+                .map(record -> record.announcement().cluster())
+                .map(pending -> pending.generation() == leaderGeneration
+                        ? List.of(pending)
+                        : List.of(history.getConfirmedCluster(), pending))
+                .orElseGet(() -> List.of(history.getConfirmedCluster()));
+    }
+}
