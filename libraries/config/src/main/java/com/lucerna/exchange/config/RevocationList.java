@@ -99,6 +99,10 @@ public final class RevocationList {
         return serialNumbers.contains(certificate.getSerialNumber());
     }
 
+    public boolean containsAll(RevocationList other) {
+        return serialNumbers.containsAll(other.serialNumbers);
+    }
+
     public int getEntryCount() {
         return serialNumbers.size();
     }

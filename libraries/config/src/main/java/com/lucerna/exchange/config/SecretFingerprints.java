@@ -8,6 +8,8 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
  */
 public record SecretFingerprints(Path file) {
     private static final String HASH_TAG = "lucerna.secret-fingerprint.v1";
+    private static final Pattern VERSION_LINE = Pattern.compile("^version=([0-9]{1,18})$", Pattern.MULTILINE);
 
     public static SecretFingerprints forApiSecrets(Deployment deployment) {
         return new SecretFingerprints(deployment.directory().resolve("api-master.fingerprints"));
@@ -37,11 +40,7 @@ public record SecretFingerprints(Path file) {
 
     /** Returns whether the fingerprint file lists {@code secret} or does not exist. */
     boolean isListed(byte[] secret) {
-        try {
-            return !Files.exists(file) || Files.readString(file).contains(computeFingerprint(secret));
-        } catch (IOException exception) {
-            throw new UserInputException("cannot read " + file + ": " + exception, exception);
-        }
+        return !Files.exists(file) || readText().contains(computeFingerprint(secret));
     }
 
     /** Lists the secrets in {@code secretFiles} if there is no fingerprint file yet, and otherwise checks them. */
@@ -52,12 +51,28 @@ public record SecretFingerprints(Path file) {
         }
     }
 
+    /** Returns a number that rises with each change of the secrets, or 0 if the file has none. */
+    public long readVersion() {
+        Matcher matcher = VERSION_LINE.matcher(Files.exists(file) ? readText() : "");
+        return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    }
+
+    private String readText() {
+        try {
+            return Files.readString(file);
+        } catch (IOException exception) {
+            throw new UserInputException("cannot read " + file + ": " + exception, exception);
+        }
+    }
+
     void replaceFingerprints(List<byte[]> secrets) {
+        // The time keeps the version rising after the administrator's directory was restored from a backup.
+        long version = Math.max(readVersion() + 1, System.currentTimeMillis());
         DurableFiles.replaceFile(
                 file,
                 secrets.stream()
                         .map(secret -> computeFingerprint(secret) + "\n")
-                        .collect(Collectors.joining()),
+                        .collect(Collectors.joining("", "", "version=" + version + "\n")),
                 DurableFiles.Access.PUBLIC);
     }
 

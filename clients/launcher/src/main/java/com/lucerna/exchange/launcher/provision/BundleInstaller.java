@@ -106,24 +106,33 @@ public final class BundleInstaller {
             throw new UserInputException("the bundle's configuration has no node=" + node.getName());
         }
         checkPinned(merged, Node.listRegistryServers(merged));
-        int generation = merged.listGenerations().getLast();
+        int generation = new LocalCluster(merged, true).listGenerations().getLast();
         if (node.kind() == Node.Kind.OPERATOR) {
             generation = node.generation();
             checkPinned(merged, Node.listOperators(merged, generation));
         }
         KeyChecks.checkIdentity(merged, node, bundle.certificate(), keys);
-        String fingerprint = checkFingerprint(merged, generation, expectedFingerprint);
-        if (expectedFingerprint == null && Deployment.isInitialized(directory)) {
-            Deployment installed = Deployment.load(directory);
-            List<String> changedNames = TrustedKeys.collectKeys(installed, installed.listGenerations())
-                    .listDifferences(TrustedKeys.collectKeys(merged, installed.listGenerations()));
-            if (!changedNames.isEmpty()) {
-                throw new UserInputException("the bundle changes the trusted keys " + changedNames
-                        + "; ask their holders for the fingerprint that they see, and pass it as --fingerprint. This bundle has fingerprint="
-                        + fingerprint);
-            }
+        if (!Deployment.isInitialized(directory)) {
+            return checkFingerprint(merged, generation, expectedFingerprint);
         }
-        return fingerprint;
+        Deployment installed = Deployment.load(directory);
+        RollbackCheck.checkNoRollback(installed, merged);
+        List<String> changedNames = TrustedKeys.collectKeys(installed, installed.listGenerations())
+                .listDifferences(TrustedKeys.collectKeys(merged, installed.listGenerations()));
+        if (changedNames.isEmpty()) {
+            return checkFingerprint(merged, generation, expectedFingerprint);
+        }
+        if (expectedFingerprint == null) {
+            throw new UserInputException("the bundle changes the trusted keys " + changedNames
+                    + "; ask their holders for the fingerprint that they see, and pass it as --fingerprint. This bundle has fingerprint="
+                    + checkFingerprint(merged, generation, null));
+        }
+        // During an upgrade, the holder of a key can belong to another cluster than this host.
+        boolean isConfirmedByHolder = merged.listGenerations().stream()
+                .map(holderGeneration -> TrustedKeys.collectForCluster(merged, holderGeneration))
+                .anyMatch(trusted -> trusted.values().keySet().containsAll(changedNames)
+                        && trusted.computeFingerprint().equals(expectedFingerprint));
+        return isConfirmedByHolder ? expectedFingerprint : checkFingerprint(merged, generation, expectedFingerprint);
     }
 
     private static void checkPinned(Deployment deployment, List<Node> nodes) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.lucerna.exchange.config.ClusterConfig;
 import com.lucerna.exchange.config.ClusterConfig.OperatorConfig;
 import com.lucerna.exchange.config.Deployment;
+import com.lucerna.exchange.config.ExchangeHistory;
 import com.lucerna.exchange.config.MasterSecrets;
 import com.lucerna.exchange.config.TomlFiles;
 import com.lucerna.exchange.config.UserInputException;
@@ -96,6 +97,73 @@ class BundleTest {
         assertThat(new BundleInstaller(directory.resolve("operator-1-0"), readBundle("operator-1-0"))
                         .installServer(newFingerprint))
                 .isNotEqualTo(fingerprint);
+    }
+
+    @Test
+    void outdatedBundleUndoesNoRevocation() {
+        assertOutdatedBundleIsRefused("revocation", () -> {
+            generateKeys("other-host", "gateway-0");
+            DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofGateway(0)), provisioner);
+        });
+    }
+
+    @Test
+    void outdatedBundleUndoesNoRestore() {
+        new ExchangeHistory(Deployment.FORMAT_VERSION, 1, 1, 0, 0).saveHistory(administrator);
+        assertOutdatedBundleIsRefused(
+                "history_id=2",
+                () -> new ExchangeHistory(Deployment.FORMAT_VERSION, 2, 2, 0, 0).saveHistory(administrator));
+    }
+
+    @Test
+    void outdatedBundleUndoesNoStepOfARotation() {
+        assertOutdatedBundleIsRefused("master secret", () -> MasterSecrets.startRotation(administrator));
+        assertOutdatedBundleIsRefused("master secret", () -> MasterSecrets.finishRotation(administrator));
+    }
+
+    private void assertOutdatedBundleIsRefused(String expectedMessage, Runnable change) {
+        Path host = directory.resolve("operator-1-0");
+        installBundle("operator-1-0");
+        Bundle outdated = readBundle("operator-1-0");
+        change.run();
+        installBundle("operator-1-0");
+        var expectedFiles = PublicFiles.readFiles(host);
+
+        assertThatThrownBy(() -> new BundleInstaller(host, outdated).installServer(null))
+                .hasMessageContaining(expectedMessage);
+
+        assertThat(PublicFiles.readFiles(host)).isEqualTo(expectedFiles);
+    }
+
+    @Test
+    void hostsHaveEqualFingerprintsAfterAnAbortedUpgrade() {
+        addGeneration(2, GREEN_HOSTS);
+        new LocalCluster(administrator, false).retireGeneration(2);
+
+        assertThat(installBundle("gateway-0")).isEqualTo(installBundle("operator-1-0"));
+    }
+
+    @Test
+    void fingerprintOfAKeysHolderIsAcceptedDuringAnUpgrade() {
+        addGeneration(2, GREEN_HOSTS);
+        installBundle("gateway-0");
+        installBundle("operator-1-0");
+        String unaffectedFingerprint = installBundle("operator-1-1");
+        installBundle("operator-2-0");
+
+        generateKeys("operator-2-0", "operator-2-0");
+        DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofOperator(2, 0)), provisioner);
+        var installer = new BundleInstaller(directory.resolve("gateway-0"), readBundle("gateway-0"));
+        assertThatThrownBy(() -> installer.installServer(unaffectedFingerprint))
+                .hasMessageContaining("do not have fingerprint");
+        installer.installServer(TrustedKeys.collectForCluster(administrator, 2).computeFingerprint());
+
+        generateKeys("operator-1-0", "operator-1-0");
+        DeploymentBuilder.replaceKeys(administrator, List.of(Node.ofOperator(1, 0)), provisioner);
+        String fingerprint = TrustedKeys.collectForCluster(administrator, 1).computeFingerprint();
+        assertThat(new BundleInstaller(directory.resolve("gateway-0"), readBundle("gateway-0"))
+                        .installServer(fingerprint))
+                .isEqualTo(fingerprint);
     }
 
     @Test
