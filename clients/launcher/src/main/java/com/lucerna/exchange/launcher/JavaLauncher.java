@@ -38,6 +38,10 @@ public record JavaLauncher(String classPath, String mainClass, List<String> jvmO
         String classPath = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
+        return forClassPath(classPath);
+    }
+
+    static JavaLauncher forClassPath(String classPath) {
         return new JavaLauncher(classPath, MAIN_CLASS, List.of());
     }
 
@@ -47,7 +51,7 @@ public record JavaLauncher(String classPath, String mainClass, List<String> jvmO
         if (!Files.isRegularFile(jar)) {
             throw new UserInputException(jar + " does not exist");
         }
-        return new JavaLauncher(jar.toAbsolutePath().toString(), MAIN_CLASS, List.of());
+        return forClassPath(jar.toAbsolutePath().toString());
     }
 
     public JavaLauncher withMainClass(String className) {

@@ -4,6 +4,7 @@ import com.lucerna.exchange.config.Deployment;
 import com.lucerna.exchange.config.DurableFiles;
 import com.lucerna.exchange.config.UserInputException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,6 +77,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the operators of a generation that was added to the deployment. */
     public void startGeneration(int generation, JavaLauncher launcher) {
+        DurableFiles.replaceFile(getBuildFile(generation), launcher.classPath(), DurableFiles.Access.PUBLIC);
         for (Node node : Node.listOperators(deployment, generation)) {
             setLauncher(node, launcher);
             startNode(node);
@@ -96,7 +98,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts one server unless it is running, and does not wait for it. */
     public void startNode(Node node) {
         if (findProcess(node).isEmpty()) {
-            JavaLauncher build = launchers.getOrDefault(node, JavaLauncher.forThisBuild());
+            JavaLauncher build = selectLauncher(node);
             Path logFile = deployment.getLogFile(node.getName());
             Process process = new JavaLauncher(
                             build.classPath(),
@@ -109,6 +111,29 @@ public final class LocalCluster implements AutoCloseable {
                     .startProcess(node.listArguments(deployment), logFile, isDetached);
             processes.recordProcess(node, process.toHandle());
         }
+    }
+
+    /** Until an upgrade has ended, the command that restarts a new operator may belong to the old release. */
+    JavaLauncher selectLauncher(Node node) {
+        JavaLauncher launcher = launchers.get(node);
+        if (launcher != null) {
+            return launcher;
+        }
+        if (node.kind() == Node.Kind.OPERATOR
+                && Files.exists(getBuildFile(node.generation()))
+                && listGenerations()
+                        .contains(deployment.loadCluster(node.generation()).sourceGeneration())) {
+            try {
+                return JavaLauncher.forClassPath(Files.readString(getBuildFile(node.generation())));
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+        return JavaLauncher.forThisBuild();
+    }
+
+    private Path getBuildFile(int generation) {
+        return deployment.directory().resolve("run").resolve("cluster-" + generation + ".classpath");
     }
 
     /**
