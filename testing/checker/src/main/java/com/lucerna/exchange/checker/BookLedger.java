@@ -17,6 +17,9 @@ public final class BookLedger {
     public record Entry(Fingerprint queued, Fingerprint closed) {
         static final Entry EMPTY = new Entry(Fingerprint.EMPTY, Fingerprint.EMPTY);
 
+        /** Stands for a market whose feed had a gap. */
+        static final Entry UNKNOWN = new Entry(new Fingerprint(-1, 0, 0), Fingerprint.EMPTY);
+
         Entry add(Entry other) {
             return new Entry(queued.add(other.queued), closed.add(other.closed));
         }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Merges the evidence of threads, or of processes, and runs the checks that need all of it. Thread-safe. */
 public final class EvidenceCollector {
@@ -121,15 +122,27 @@ public final class EvidenceCollector {
         }
         orderIds.checkConsecutive(refusedCount, violations);
         feedLedgers.forEach(this::compareLedgers);
-        return feedLedgers.isEmpty()
-                ? List.of("P2 against the feed: no subscriber of all markets received every event")
-                : List.of();
+        if (feedLedgers.isEmpty()) {
+            return List.of("P2 against the feed: no subscriber of all markets received every event");
+        }
+        List<Integer> gapMarkets = IntStream.range(
+                        0, feedLedgers.iterator().next().size())
+                .filter(index -> feedLedgers.stream()
+                        .allMatch(ledger -> ledger.get(index).equals(BookLedger.Entry.UNKNOWN)))
+                .mapToObj(index -> index + 1)
+                .toList();
+        return gapMarkets.isEmpty()
+                ? List.of()
+                : List.of("P2 against the feed: every subscriber had a gap in markets=" + gapMarkets);
     }
 
     private void compareLedgers(List<BookLedger.Entry> feedLedger) {
         for (int index = 0; index < feedLedger.size(); index++) {
             BookLedger.Entry clients = index < clientLedger.size() ? clientLedger.get(index) : BookLedger.Entry.EMPTY;
             BookLedger.Entry feed = feedLedger.get(index);
+            if (feed.equals(BookLedger.Entry.UNKNOWN)) {
+                continue;
+            }
             if (!clients.queued().equals(feed.queued())) {
                 violations.report(
                         Promise.P3,

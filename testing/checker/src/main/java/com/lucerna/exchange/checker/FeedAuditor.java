@@ -1,6 +1,8 @@
 package com.lucerna.exchange.checker;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Builds a {@link BookLedger} from the full feed of all markets, in one bit for each order id. Not thread-safe. */
@@ -9,6 +11,7 @@ public final class FeedAuditor {
 
     private final BookLedger ledger;
     private final ViolationLog violations;
+    private final BitSet gapMarketIndexes = new BitSet();
     private final Long2ObjectHashMap<long[]> removedIdPages = new Long2ObjectHashMap<>();
 
     public FeedAuditor(int marketCount, ViolationLog violations) {
@@ -36,8 +39,20 @@ public final class FeedAuditor {
         }
     }
 
+    /** Leaves a market out of the comparison, because some of its events are missing. */
+    public void recordGap(int marketIndex) {
+        gapMarketIndexes.set(marketIndex);
+    }
+
+    public boolean hasGap(int marketIndex) {
+        return gapMarketIndexes.get(marketIndex);
+    }
+
     public List<BookLedger.Entry> listEntries() {
-        return ledger.listEntries();
+        List<BookLedger.Entry> entries = ledger.listEntries();
+        return IntStream.range(0, entries.size())
+                .mapToObj(index -> hasGap(index) ? BookLedger.Entry.UNKNOWN : entries.get(index))
+                .toList();
     }
 
     /** Returns the previous value. */

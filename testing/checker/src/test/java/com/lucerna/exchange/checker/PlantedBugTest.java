@@ -84,6 +84,24 @@ final class PlantedBugTest {
     }
 
     @Test
+    void gapInOneMarketHidesNoLostOrderOfAnother() {
+        var clients = new HistoryChecker(2, new ViolationLog());
+        var feed = new FeedAuditor(2, new ViolationLog());
+        clients.getLedger().recordClosed(0, 3);
+        clients.getLedger().recordClosed(1, 77);
+        feed.recordGap(0);
+        var evidence = new EvidenceCollector();
+        clients.addEvidence(evidence);
+        evidence.addFeedLedger(feed.listEntries());
+
+        assertThat(evidence.checkTotals(0)).singleElement().asString().endsWith("markets=[1]");
+        assertThat(evidence.getViolationLog().getViolations().getFirst().examples())
+                .singleElement()
+                .asString()
+                .endsWith("probableOrderId=77");
+    }
+
+    @Test
     void leavesSumsUncheckedIfFinalStatesDiffer() {
         var evidence = new EvidenceCollector();
         evidence.addBalances(new Balances(1, 5, Map.of()));

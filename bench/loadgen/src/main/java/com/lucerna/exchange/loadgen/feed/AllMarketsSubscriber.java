@@ -32,7 +32,8 @@ public final class AllMarketsSubscriber {
     public boolean hasReached(long[] finalSequences) {
         return !isComplete
                 || IntStream.range(0, finalSequences.length)
-                        .allMatch(index -> subscriber.getLastSequence(index) >= finalSequences[index]);
+                        .allMatch(index ->
+                                auditor.hasGap(index) || subscriber.getLastSequence(index) >= finalSequences[index]);
     }
 
     public void addEvidence(long[] finalSequences) {
@@ -61,8 +62,8 @@ public final class AllMarketsSubscriber {
         }
 
         @Override
-        public void onGap() {
-            isComplete = false;
+        public void onGap(int marketIndex) {
+            auditor.recordGap(marketIndex);
         }
     }
 }

@@ -11,5 +11,5 @@ interface BookChangeListener {
     default void onReduced(int marketIndex, long sequence, long orderId, long remainingLots) {}
 
     /** The gateway has marked a gap, so events are missing. */
-    default void onGap() {}
+    default void onGap(int marketIndex) {}
 }

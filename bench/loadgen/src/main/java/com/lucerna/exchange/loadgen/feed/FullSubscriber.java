@@ -152,7 +152,7 @@ public final class FullSubscriber implements Subscriber {
             if (isMarked) {
                 endStream(context.plan().findMarketIndex(marketId));
                 thread.getRecorder().addCount(thread.getPhaseIndex(), Count.FEED_GAPS, 1);
-                bookListener.onGap();
+                bookListener.onGap(context.plan().findMarketIndex(marketId));
             }
         }
     }

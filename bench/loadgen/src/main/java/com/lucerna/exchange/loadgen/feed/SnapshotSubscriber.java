@@ -135,7 +135,7 @@ public final class SnapshotSubscriber {
         }
 
         @Override
-        public void onGap() {
+        public void onGap(int marketIndex) {
             replica = null;
         }
     }
